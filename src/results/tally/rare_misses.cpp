@@ -78,7 +78,8 @@ double failure_at_sizes(const Scenario& scenario, const Group& group, const Plan
     layer.source_packets = static_cast<std::uint32_t>(
         std::ceil(std::round(factor * sizes[index]) / scenario.packet_bytes_in(layer.mode)));
     if (layer.source_packets > layer.packets) return 1;
-    if (layer.code.shuffled) layer.code = shuffled_code(layer.source_packets, layer.packets, layer.code.sturdy);
+    if (layer.code.shuffled)
+      layer.code = shuffled_code(layer.source_packets, layer.packets, layer.code.sturdy);
   }
   return 1 - reach_of(scenario, group, Broadcast(scenario.timeline(), allocation)).chance.back();
 }

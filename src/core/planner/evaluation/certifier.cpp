@@ -76,7 +76,8 @@ class FailureSum {
 
   // With no guess, its first close look has so many rounds.
   Finding find(std::size_t rounds) {
-    if (is_solved_) for_each_phone([](OpenPhone& part, auto /*key*/) { part.proven = part.its.solve(); });
+    if (is_solved_)
+      for_each_phone([](OpenPhone& part, auto /*key*/) { part.proven = part.its.solve(); });
     for (const OpenPhone& part : open_) proven_ += part.weight * part.proven;
     if (!inquiry_.tight && proven_ <= inquiry_.limit) return {proven_, proven_, Certainty::kBound};
     if (is_solved_) guess();
@@ -93,10 +94,9 @@ class FailureSum {
     // Many phones share the rounds of a few.
     const bool begins_small = is_solved_ && (cases_.size() == 1 || !inquiry_.tight);
     const std::size_t first = begins_small ? 0 : batches_for(cases_.slots, rounds, 0) / phones;
-    return until_decided(std::max(first, kFewestRounds), std::min(most_, 2 * most_ / phones),
-                         inquiry_.limit, [&](std::size_t each) {
-                           return look(each, cases_.size() > 1 ? cases_.size() : 0);
-                         });
+    return until_decided(
+        std::max(first, kFewestRounds), std::min(most_, 2 * most_ / phones), inquiry_.limit,
+        [&](std::size_t each) { return look(each, cases_.size() > 1 ? cases_.size() : 0); });
   }
 
  private:
@@ -208,7 +208,8 @@ Finding with_proof(const Cases& cases, std::span<const WeightedPhone> phones, Of
   const PhoneModel& phone = phones.front().phone;
   if (!has_trace(phone)) return by_sample(OnTraces::kSampled, inquiry);
   const bool is_loose = has_shared_fades(phone);
-  const bool tight = inquiry.tight || is_loose || offsets == Offsets::kMean || !has_only_traces(phone);
+  const bool tight =
+      inquiry.tight || is_loose || offsets == Offsets::kMean || !has_only_traces(phone);
   std::vector<TraceProof> proofs(phones.size());
   in_parallel(phones.size(), threads_for(cases.slots.size()), [&](std::size_t index) {
     proofs[index] = prove_on_traces(cases, phones[index].phone, offsets, inquiry.limit, tight);

@@ -16,9 +16,7 @@ bool is_known(const LayerResult& result) {
                           result.layer->allocation.source_packets == 0);
 }
 
-bool matters(const LayerResult& result) {
-  return !is_known(result) || *result.exact > kNegligible;
-}
+bool matters(const LayerResult& result) { return !is_known(result) || *result.exact > kNegligible; }
 
 }  // namespace
 

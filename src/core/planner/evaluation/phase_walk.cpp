@@ -22,8 +22,7 @@ struct Change {
 
 double phase_drift(double frame_ms, const PhoneModel& phone) {
   if (!has_steps(phone)) return 0;
-  const double steps =
-      frame_ms / chain_of(phone.loss->process, phone.placement)->step_ms;
+  const double steps = frame_ms / chain_of(phone.loss->process, phone.placement)->step_ms;
   return std::abs(steps - std::round(steps)) < kRounding ? 0 : steps - std::floor(steps);
 }
 

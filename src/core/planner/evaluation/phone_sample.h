@@ -1,8 +1,8 @@
 // One phone's failure over a run's cases, as a guess and a sample that corrects it.
 //
 // A sample is taken in rounds. Each has one fresh batch of paths, which all of its picks meet.
-// Where the cases are few enough for the recursion, the guess comes from that (joint_failure.h), and
-// leaves the paths little to do. Otherwise it is 0.
+// Where the cases are few enough for the recursion, the guess comes from that (joint_failure.h),
+// and leaves the paths little to do. Otherwise it is 0.
 #pragma once
 
 #include <cstdint>
@@ -41,7 +41,8 @@ class PhoneSample {
 
   // Runs the recursion for every case, and returns the bound that it proves.
   double solve();
-  // Then guesses, from a few paths that no sample has. It is kSampled unless nothing is left to add.
+  // Then guesses, from a few paths that no sample has. It is kSampled unless nothing is left to
+  // add.
   Odds guess(std::uint64_t key);
 
   PickSample draw(std::span<const Pick> picks, std::size_t rounds, std::uint64_t key) const;

@@ -127,7 +127,8 @@ RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks,
       take(mix, picks[number], number + first / stride * picks.size(),
            picks[number].weight * all / met, lost[first]);
   });
-  for (const RunReach& its : lost) reach = {reach.on_target - its.on_target, reach.bytes - its.bytes};
+  for (const RunReach& its : lost)
+    reach = {reach.on_target - its.on_target, reach.bytes - its.bytes};
   return {std::clamp(reach.on_target, 0.0, 1.0), std::max(reach.bytes, 0.0)};
 }
 

@@ -200,7 +200,9 @@ class LoopProof {
  private:
   // The failures that count: over a pass, and from the worst start through the run's own sizes.
   struct Counted {
-    TraceProof worse() const { return walked > in_pass.bound ? TraceProof{*walked, false} : in_pass; }
+    TraceProof worse() const {
+      return walked > in_pass.bound ? TraceProof{*walked, false} : in_pass;
+    }
 
     TraceProof in_pass;
     std::optional<double> walked;

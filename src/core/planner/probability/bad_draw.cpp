@@ -38,7 +38,8 @@ struct Binomial {
 
 double shuffled_failure_if_lost(const LayerAllocation& layer, std::uint32_t lost) {
   const std::uint32_t sources = layer.source_packets;
-  const double by_law = shuffled_failure(sources, std::int64_t{layer.packets} - lost - sources, layer.code.sturdy);
+  const double by_law =
+      shuffled_failure(sources, std::int64_t{layer.packets} - lost - sources, layer.code.sturdy);
   if (lost > layer.code.globals) return by_law;
   return std::min(by_law, RankOdds::of({}).failure(lost, layer.code.globals));
 }

@@ -45,7 +45,8 @@ class Distribution {
       const double share = row(state)[high_];
       failure_ = 1;
       for (std::size_t lack = low_; lack <= high_; ++lack) {
-        const double more = shuffled_failure(layer.source_packets, static_cast<std::int64_t>(lack - low_), layer.code.sturdy);
+        const double more = shuffled_failure(
+            layer.source_packets, static_cast<std::int64_t>(lack - low_), layer.code.sturdy);
         row(state)[lack] = share * (std::exchange(failure_, more) - more);
       }
     }

@@ -31,7 +31,8 @@ std::vector<double> failures_by_law(const LayerAllocation& layer, double floor) 
   const std::int64_t sources = layer.source_packets;
   std::vector<double> failures;
   for (std::int64_t heard = 0; heard <= sources + kLawSpare; ++heard)
-    failures.push_back(shuffled_failure(layer.source_packets, heard - sources, layer.code.sturdy) - floor);
+    failures.push_back(shuffled_failure(layer.source_packets, heard - sources, layer.code.sturdy) -
+                       floor);
   return failures;
 }
 
@@ -71,7 +72,8 @@ std::vector<double> under_fades(std::span<const double> failures, std::span<cons
 
 std::vector<double> failures_by_packets(const PlacedLayer& layer, double independent_loss) {
   const LayerAllocation& its = layer.allocation;
-  const double floor = its.code.shuffled ? shuffled_failure(its.source_packets, kLawSpare, its.code.sturdy) : 0;
+  const double floor =
+      its.code.shuffled ? shuffled_failure(its.source_packets, kLawSpare, its.code.sturdy) : 0;
   std::vector<double> failures = under_independent_loss(
       its.code.shuffled ? failures_by_law(its, floor) : failures_by_heard(its), independent_loss,
       layer.slots.size());

@@ -33,7 +33,8 @@ std::vector<std::size_t> layers_to_gain(const PlannedRun& run) {
   return layers;
 }
 
-// All of the layers in either grade if that `holds`, and else each in turn that it still holds with.
+// All of the layers in either grade if that `holds`, and else each in turn that it still holds
+// with.
 SegmentCodes fastest_for_which(std::span<const std::size_t> layers, const auto& holds) {
   SegmentCodes all;
   for (const std::size_t layer : layers) all.shuffled.set(layer);
@@ -81,8 +82,7 @@ Policy with_exceptions(const Policy& policy, std::vector<std::size_t> layers) {
 // On the same paths for any policy.
 double kbps_of(const Policy& policy) {
   constexpr std::size_t kPicks = 96;
-  return sample_kbps(policy.problem().scenario(), PlannedRun(policy, policy.strata()),
-                     kPicks);
+  return sample_kbps(policy.problem().scenario(), PlannedRun(policy, policy.strata()), kPicks);
 }
 
 Prediction prediction_of(const CertifiedRun& certified) {
@@ -118,8 +118,7 @@ class CodeTrials {
       if (more > kMostAtOnce || policy.has_own_packets) return std::nullopt;
       policy = found->policy();
       for (std::size_t binding = 0; binding < policy.terms.size(); ++binding) {
-        if (is_riskier[policy.tables->promise(binding).group])
-          policy.terms[binding].aim /= more;
+        if (is_riskier[policy.tables->promise(binding).group]) policy.terms[binding].aim /= more;
       }
       found = certified(policy, Effort::kUsual);
       if (!keeps_bitrate(found)) return std::nullopt;
@@ -172,7 +171,8 @@ CertifiedRun with_faster_codes(const CertifiedRun& dense, std::span<const double
   CodeTrials trials(dense, layers);
   CertifiedRun best = dense;
   fastest_for_which(layers, [&](const SegmentCodes& codes) {
-    const std::optional<CertifiedRun> found = allowed.empty() ? trials.with(codes) : trials.in_same_packets(codes, allowed);
+    const std::optional<CertifiedRun> found =
+        allowed.empty() ? trials.with(codes) : trials.in_same_packets(codes, allowed);
     if (found) best = *found;
     return found.has_value();
   });

@@ -1,8 +1,9 @@
 // Gives the shuffled code to as many layers as can have it, once a run is planned for dense rows.
 //
 // Its law asks for about one more packet heard in 1,400, and for many more where failures must be
-// very rare. If the run would lose its certificate, too much of its bitrate or its low risk, it gets
-// the sturdy grade. If even that is too much, the layers that are cheapest to decode stay dense.
+// very rare. If the run would lose its certificate, too much of its bitrate or its low risk, it
+// gets the sturdy grade. If even that is too much, the layers that are cheapest to decode stay
+// dense.
 #pragma once
 
 #include "core/planner/run/attempts.h"

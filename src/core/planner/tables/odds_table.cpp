@@ -112,7 +112,8 @@ OddsTable::OddsTable(const Problem& problem, const SlotOrder& order, std::vector
       order_(order),
       block_(order.block(problem.scenario(), order.budget)),
       lanes_(std::move(lanes)),
-      columns_(std::max<std::size_t>(problem.scenario().modes.size(), 1) * problem.layers() * kSteps) {}
+      columns_(std::max<std::size_t>(problem.scenario().modes.size(), 1) * problem.layers() *
+               kSteps) {}
 
 void OddsTable::look_up(std::size_t layer, std::uint8_t mode, std::uint32_t sources,
                         std::uint32_t packets, Quad* log_hazards) const {

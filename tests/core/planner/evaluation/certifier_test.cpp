@@ -73,9 +73,9 @@ TEST(Certifier, BoundsEveryOffsetOfATraceClosely) {
     LossModel loss = replay_of(lost, 25);
     if (seed % 3 == 1) loss.extra = {0.1, 0.1};
     if (seed % 3 == 2) loss.group_fades = {0.03, 20};
-    const OneLayer block(seed < 12 ? LayerAllocation{20, 26 + random.below(8)}
-                                   : shuffled(60, 80 + random.below(20)),
-                         loss);
+    const OneLayer block(
+        seed < 12 ? LayerAllocation{20, 26 + random.below(8)} : shuffled(60, 80 + random.below(20)),
+        loss);
     double worst = 0;
     for (double offset_ms = 0.013; offset_ms < 1000; offset_ms += 0.5)
       worst = std::max(worst, failure_at(block, offset_ms));
@@ -117,8 +117,7 @@ TEST(Certifier, FindsANarrowOffsetThatAStrayLossHides) {
     block.slots.ms = {0, 254.95, 500, 754.95};
     PhoneModel phone = block.phone();
     phone.segments = 30;
-    EXPECT_GT(certify_worst(block.cases(), phone, {0.005}).bound, 0.9)
-        << packets;
+    EXPECT_GT(certify_worst(block.cases(), phone, {0.005}).bound, 0.9) << packets;
   }
 }
 
@@ -138,8 +137,7 @@ TEST(Certifier, BoundsEveryPhaseOfALargeBlock) {
       }
       EXPECT_GE(block.bound(0.005), worst * (1 - 1e-9)) << packets << " " << p;
       const std::array phones{WeightedPhone{block.phone()}};
-      EXPECT_GE(certify_mean(block.cases(), phones, {mean}).bound,
-                0.99 * mean);
+      EXPECT_GE(certify_mean(block.cases(), phones, {mean}).bound, 0.99 * mean);
     }
   }
 }

@@ -114,9 +114,8 @@ TEST(Certifier, BoundsTheWeightedSumOverAnyCasesAndPhonesClosely) {
     const Planner planner(scenario);
     const PlannedRun& run = planner.memory().run();
     const LossModel* const loss = &scenario.groups[0].loss;
-    const Promise promise{.phones{{{loss, 1}, 0.2}, {{loss, 0.6}, 0.3}, {{loss, 0}, 0.5}},
-                          .end = 2,
-                          .is_mean = true};
+    const Promise promise{
+        .phones{{{loss, 1}, 0.2}, {{loss, 0.6}, 0.3}, {{loss, 0}, 0.5}}, .end = 2, .is_mean = true};
     double truth = 0;
     for (std::size_t index = 0; index < run.classes().size(); ++index) {
       for (const auto& [phone, weight] : promise.phones) {

@@ -14,7 +14,7 @@ using Slots = std::vector<std::uint32_t>;
 Timeline one_frame(std::uint32_t budget) { return {{budget, 1000}, {}, 1000}; }
 
 double odds_of(const LossModel& loss, std::uint32_t budget, const LayerAllocation& layer,
-                  const Slots& slots) {
+               const Slots& slots) {
   return exact_failure({{&loss}, 0}, UsedSlots::evenly(one_frame(budget), budget), {layer, slots})
       .value();
 }
@@ -75,8 +75,7 @@ TEST(ExactOdds, BurstsBreakAPlanMadeForIndependentLoss) {
 }
 
 TEST(ExactOdds, SourcePacketsAloneAreSureWithoutLoss) {
-  EXPECT_EQ(odds_of(independent(0), 10, {10, 10, {Field::kBinary}}, spread_evenly(10, 10)),
-            0);
+  EXPECT_EQ(odds_of(independent(0), 10, {10, 10, {Field::kBinary}}, spread_evenly(10, 10)), 0);
   EXPECT_EQ(odds_of(independent(0), 10, {10, 9}, spread_evenly(9, 10)), 1);
 }
 
