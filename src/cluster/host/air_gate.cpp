@@ -52,9 +52,9 @@ bool AirGate::hold(Bundle bundle, std::optional<Duration> at_most) {
       if (at_most && due >= began_at_) block.delays.add(*at_most - due);
       block.lagged |= lagged;
       if (overdue) {
- block.overdue.add(Range::only(slot.slot));
- block.last_overdue_at = *at_most;
-}
+        block.overdue.add(Range::only(slot.slot));
+        block.last_overdue_at = *at_most;
+      }
     }
     ++slot.slot;
   }

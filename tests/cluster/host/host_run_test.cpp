@@ -1,5 +1,6 @@
-// A host's run on a feed that the test scripts, and by a clock that leaves out the machine's stalls.
-// Receivers go by the true clock, so a test that needs their results has a distant deadline.
+// A host's run on a feed that the test scripts, and by a clock that leaves out the machine's
+// stalls. Receivers go by the true clock, so a test that needs their results has a distant
+// deadline.
 #include "cluster/host/host_run.h"
 
 #include <gmock/gmock.h>
@@ -322,6 +323,8 @@ TEST_F(HostRunTest, AMachineFrozenWithItsClockFor500SegmentsSealsThemAllAndResum
   set_time(-100ms);
   air(501);
   set_time(run.scenario.start_of(501));
+  run_until_time(run.scenario.start_of(502) + 3s);
+  EXPECT_EQ(batches.size(), 502);
   finish();
 
   for (std::uint32_t segment = 0; segment < 500; ++segment) {

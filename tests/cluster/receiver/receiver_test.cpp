@@ -31,7 +31,8 @@ class Bench {
                       [this] { return now_ += step_(); });
   }
 
-  // How far the clock moves before each reading. A cohort reads it as it starts, and for each layer.
+  // How far the clock moves before each reading. A cohort reads it as it starts, and for each
+  // layer.
   void set_step(std::function<Duration()> step) { step_ = std::move(step); }
 
   void set_time(Duration time, std::uint32_t unsealed = 0) {
