@@ -50,7 +50,9 @@ def _chance_of_so_many(free: int, stops: int) -> float:
     if free <= UNTIMED_SHARE * stops:
         return 1.0
     shares = (free, UNTIMED_SHARE), (stops - free, 1 - UNTIMED_SHARE)
-    return math.exp(sum(count * math.log(share * stops / count) for count, share in shares if count))
+    return math.exp(
+        sum(count * math.log(share * stops / count) for count, share in shares if count)
+    )
 
 
 class MarginCheck:

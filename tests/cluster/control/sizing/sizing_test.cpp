@@ -196,7 +196,8 @@ TEST(Sizing, ChargesEveryHostForShortSegments) {
     Scenario scenario = crowd_of(100);
     scenario.budget = 20;
     scenario.segment_ms = segment_ms;
-    return size_for({4, kPlentyOfMemory}, scenario, {phone_of(segment_ms * 100ns)}, {hosts, 1}).phones_that_fit;
+    return size_for({4, kPlentyOfMemory}, scenario, {phone_of(segment_ms * 100ns)}, {hosts, 1})
+        .phones_that_fit;
   };
   EXPECT_GE(fit(2, 20), 100);
   EXPECT_GE(fit(20, 1000), 100);
