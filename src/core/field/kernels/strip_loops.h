@@ -22,8 +22,12 @@ class StripLoops {
     alignas(kCacheLine) std::uint8_t kept_bytes[kCacheLine] = {};
     std::fill_n(kept_bytes, count - last_line, 0xff);
     const Stripe kept = load(kept_bytes);
-    for (const PacketIn packet : packets) {
+    for (std::size_t i = 0; i < packets.size(); ++i) {
+      const PacketIn packet = packets[i];
+      const PacketIn later = packets[std::min(i + kPacketsAhead, packets.size() - 1)] + at;
+      __builtin_prefetch(later + last_line);
       for (std::size_t line = 0; line < last_line; line += kCacheLine) {
+        __builtin_prefetch(later + line);
         LAYERCAST_UNROLL for (std::size_t v = 0; v < kCacheLine; v += kWidth) {
           Loops::store(out + line + v, Isa::held(Loops::load(packet + at + line + v)));
         }
@@ -82,6 +86,8 @@ class StripLoops {
   static constexpr std::size_t kWidth = sizeof(Vector);
   static constexpr std::size_t kVectors = kStripeBytes / kWidth;
   static constexpr std::size_t kSumVectors = 8;
+  // Shuffled packets lie where the CPU cannot foresee.
+  static constexpr std::size_t kPacketsAhead = 16;
   static constexpr std::uint32_t kScramblePrime = 0x9e3779b1;
 
   struct Stripe {
