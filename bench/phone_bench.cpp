@@ -78,7 +78,8 @@ struct WorkTally {
     ++phones;
     for (std::size_t i = 0; i < account.outcome.layer; ++i) {
       multiply_adds += account.layers[i].multiply_adds;
-      modelled += decode_cost(plan.allocation.layers[i], plan.packet_bytes, account.layers[i].heard);
+      modelled +=
+          decode_cost(plan.allocation.layers[i], plan.packet_bytes, account.layers[i].heard);
     }
   }
 };

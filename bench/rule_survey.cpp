@@ -27,7 +27,8 @@ std::vector<LayerAllocation> grid(double step, bool sturdy) {
     for (std::uint32_t n = k + 1, due = n; n <= kMaxBudget; ++n) {
       if (n != due && weight(n - 1) == weight(n + 1)) continue;
       if (n == due) due = k + next(n - k);
-      if (const LayerCode code = shuffled_code(k, n, sturdy); code.shuffled) layers.push_back({k, n, code});
+      if (const LayerCode code = shuffled_code(k, n, sturdy); code.shuffled)
+        layers.push_back({k, n, code});
     }
   }
   return layers;
@@ -45,7 +46,8 @@ int run(int argc, char** argv) {
 
   const std::vector<LayerAllocation> layers = grid(step, sturdy);
   std::vector<double> ratios(layers.size());
-  in_parallel(layers.size(), threads, [&](std::size_t i) { ratios[i] = bound_over_law(layers[i]); });
+  in_parallel(layers.size(), threads,
+              [&](std::size_t i) { ratios[i] = bound_over_law(layers[i]); });
   const auto worst = std::ranges::max_element(ratios);
   const LayerAllocation& layer = layers[worst - ratios.begin()];
   fmt::print("{} layers. The bound is at most {:.3f} of the law, at {} in {}.\n", layers.size(),

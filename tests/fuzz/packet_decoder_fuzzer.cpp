@@ -16,7 +16,9 @@ namespace {
 std::vector<SignedSegment> make_segments() {
   std::vector<SignedSegment> segments;
   for (const LayerCode& code : kEveryKindOfCode) {
-    MadeUpSegment segment({{20, 5}, {}, code.shuffled ? LayerWish{235, 60, code} : LayerWish{85, 24, code}}, 10, segments.size());
+    MadeUpSegment segment(
+        {{20, 5}, {}, code.shuffled ? LayerWish{235, 60, code} : LayerWish{85, 24, code}}, 10,
+        segments.size());
     segment.plan.segment = segments.size();
     segments.emplace_back(segment);
   }

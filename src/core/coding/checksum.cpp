@@ -91,9 +91,8 @@ Checksum layer_checksum(const ScatteredBytes& layer, std::uint32_t coding_versio
   std::vector<Place> places(layer.packets.size());
   for (std::size_t i = 0; i < places.size(); ++i) places[i] = kShape.of_packet(i);
   StripChecksum hash(kernel);
-  strips.for_each(
-      kShape, layer.packets, layer.packet_bytes, 0,
-      [&](const Strip& strip) { hash.add(strip.base, places, strip.lines); });
+  strips.for_each(kShape, layer.packets, layer.packet_bytes, 0,
+                  [&](const Strip& strip) { hash.add(strip.base, places, strip.lines); });
   return hash.finish();
 }
 

@@ -141,8 +141,7 @@ DecodeCost decode_cost(const LayerAllocation& layer, std::uint32_t packet_bytes,
   const double shortfall = std::min({mean_nullity(lost, repairs - dense), lost, dense});
   const double inactive =
       inactive_packets(static_cast<double>(code.weight) / sources, lost, repairs - dense);
-  return xor_cost(sources, lines, lost, code.weight, shortfall,
-                  std::max(inactive, shortfall));
+  return xor_cost(sources, lines, lost, code.weight, shortfall, std::max(inactive, shortfall));
 }
 
 }  // namespace layercast::inline coding

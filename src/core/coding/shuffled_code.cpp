@@ -43,17 +43,20 @@ LayerCode shuffled_code(std::uint32_t source_packets, std::uint32_t packets, boo
        weight < kLeastWeight || (uncovered > kOne && weight < k / 2); ++weight) {
     uncovered = uncovered * k / n;
   }
-  const std::uint64_t dense = 7 * n / (10 * weight) + n * (2 * k + 700) / (k * (k + 50)) + 1 + (sturdy ? kFurtherDenseHeard * n / k : 0);
+  const std::uint64_t dense = 7 * n / (10 * weight) + n * (2 * k + 700) / (k * (k + 50)) + 1 +
+                              (sturdy ? kFurtherDenseHeard * n / k : 0);
   if (dense >= n - k) return {};
   return {.weight = static_cast<std::uint32_t>(weight),
           .globals = static_cast<std::uint32_t>(dense),
-          .shuffled = true, .sturdy = sturdy};
+          .shuffled = true,
+          .sturdy = sturdy};
 }
 
 double shuffled_failure(std::uint32_t source_packets, std::int64_t spare, bool sturdy) {
   if (spare < 0) return 1;
   const LawTerms& terms = kLaw[std::min<std::int64_t>(spare, kLawSpare)];
-  return std::min(terms.dense + source_packets * terms.per_source / (sturdy ? kTimesAsSturdy : 1), 1.0);
+  return std::min(terms.dense + source_packets * terms.per_source / (sturdy ? kTimesAsSturdy : 1),
+                  1.0);
 }
 
 }  // namespace layercast::inline coding

@@ -77,10 +77,11 @@ struct Kernel {
   void (*copy_strips)(std::span<const PacketIn> packets, std::size_t at, std::size_t count,
                       PacketOut out, std::size_t width);
   // Each sum of the program is the places of its terms, at least one, and then that of its output.
-  void (*add_strips)(PacketOut base, std::span<const Place> program, std::size_t terms, std::size_t lines);
+  void (*add_strips)(PacketOut base, std::span<const Place> program, std::size_t terms,
+                     std::size_t lines);
   // The bulk of XXH3, for the first line at each place, then the second, and so on.
-  void (*hash)(PacketIn base, std::span<const Place> places, std::size_t lines, const HashKeys& keys,
-               HashState& state);
+  void (*hash)(PacketIn base, std::span<const Place> places, std::size_t lines,
+               const HashKeys& keys, HashState& state);
 };
 
 // Those that this CPU can run, the fastest first: "gfni", "avx2", "portable".

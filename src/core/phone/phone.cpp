@@ -172,8 +172,7 @@ void Phones::run_batch(const LayerIndex& layer) {
     running_[phone]->hash.add(strip.base, sources, strip.lines);
   });
   for (Handset* handset : running_) {
-    if (handset->hash.finish() != layer.content.checksum)
-      handset->outcome.cause = Cause::kFailed;
+    if (handset->hash.finish() != layer.content.checksum) handset->outcome.cause = Cause::kFailed;
   }
 }
 
@@ -195,9 +194,8 @@ Cause Phones::decode_alone(Handset& handset, LayerIndex& layer, LayerAccount* ac
 }
 
 void Phones::drop_stopped() {
-  std::erase_if(climbing_, [](const Handset* handset) {
-    return handset->outcome.cause != Cause::kNone;
-  });
+  std::erase_if(climbing_,
+                [](const Handset* handset) { return handset->outcome.cause != Cause::kNone; });
 }
 
 // What is drawn in a layer's own rows is kept for the next phone. Lean phones draw every layer's

@@ -114,8 +114,8 @@ class Phones {
   Strips strips_;
   RepairRows lean_rows_;
   std::vector<Handset> handsets_;
-  std::vector<Handset*> climbing_;       // Those that are trying for the next layer.
-  std::vector<Handset*> running_;        // Those of them that have joined the batch.
+  std::vector<Handset*> climbing_;  // Those that are trying for the next layer.
+  std::vector<Handset*> running_;   // Those of them that have joined the batch.
   CrowdChannel channel_;
   std::vector<Reception> receptions_;
   std::vector<Outcome> outcomes_;

@@ -113,7 +113,8 @@ HeardLayer Radio::collect(const LayerIndex& layer) {
   heard.sources = room_in(sources_, layer.sources.size());
   std::ranges::transform(layer.sources, heard.sources.begin(),
                          [&](std::uint32_t slot) { return receive(slot, layer.packet_bytes); });
-  for (const Copy copy : std::span(copies_).first(copy_count_)) sources_[copy.packet] = receive(copy.slot, layer.packet_bytes);
+  for (const Copy copy : std::span(copies_).first(copy_count_))
+    sources_[copy.packet] = receive(copy.slot, layer.packet_bytes);
   if (heard.lost.empty()) return heard;
 
   const RepairParameters& code = layer.rows.parameters();

@@ -129,7 +129,7 @@ TEST(Encoder, SendsWhatEachHeaderSays) {
                                {4000, 70, {.copies = 2, .weight = 4, .globals = 7}},
                                {1000, 20, {Field::kBinary, 2}},
                                {2000, 20, {.copies = 0, .density = 0.3}},
-{7000, 90, kAnyShuffled}},
+                               {7000, 90, kAnyShuffled}},
                               kPacketBytes);
   const EncodedSegment encoded = segment.encode();
   for (std::uint32_t slot = 0; slot < segment.plan.allocation.schedule.size(); ++slot) {

@@ -38,7 +38,8 @@ TEST(Plan, IsStoredTheSameByEveryBuild) {
 }
 
 TEST(Plan, KeepsItsXorRowsFromTheThirdFormat) {
-  const MadeUpSegment segment = MadeUpSegment({{950, 30, {.copies = 2, .weight = 3, .globals = 2}}}, 100).in_version(3);
+  const MadeUpSegment segment =
+      MadeUpSegment({{950, 30, {.copies = 2, .weight = 3, .globals = 2}}}, 100).in_version(3);
   EXPECT_EQ(parse_plan(serialize(segment.plan)), segment.plan);
   EXPECT_EQ(digest(segment.plan), 4341634656979001731U);
   EXPECT_FALSE(is_consistent(segment.in_version(2).plan));

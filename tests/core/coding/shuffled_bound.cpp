@@ -100,7 +100,8 @@ class Bound {
   double twice_even_overlap(int a) const {
     const Hypergeometric overlap(k_, a, w_);
     double even = kNegligible;
-    for (int i = overlap.low + overlap.low % 2; i <= overlap.high; i += 2) even += overlap.chance(i);
+    for (int i = overlap.low + overlap.low % 2; i <= overlap.high; i += 2)
+      even += overlap.chance(i);
     return 2 * even;
   }
 

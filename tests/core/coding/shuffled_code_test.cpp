@@ -25,8 +25,13 @@ TEST(ShuffledCode, TakesItsRowsFromTheLayersOwnCounts) {
 }
 
 TEST(ShuffledCode, IsDenseWhereXorRowsHaveNoRoomOrWereNotChecked) {
-  for (const auto& [sources, packets] :
-       {std::pair{0, 9}, {15, 90}, {250, 9}, {250, 250}, {250, 256}, {10'001, 20'000}, {99, 200'001}})
+  for (const auto& [sources, packets] : {std::pair{0, 9},
+                                         {15, 90},
+                                         {250, 9},
+                                         {250, 250},
+                                         {250, 256},
+                                         {10'001, 20'000},
+                                         {99, 200'001}})
     EXPECT_EQ(shuffled_code(sources, packets), LayerCode{}) << sources << " in " << packets;
 }
 
@@ -107,7 +112,8 @@ bool has_full_rank(const LayerAllocation& layer, const RepairParameters& code,
       repair_roles.push_back(roles[slot]);
     }
   }
-  std::ranges::sort(repair_roles, {}, [](const auto& role) { return std::pair(role.kind, role.index); });
+  std::ranges::sort(repair_roles, {},
+                    [](const auto& role) { return std::pair(role.kind, role.index); });
   RepairRows rows;
   rows.reset(code, sources.size());
   for (const PacketRole& role : repair_roles) rows.add(role);
@@ -137,7 +143,9 @@ struct LawCase {
   bool sturdy = false;
 };
 
-void PrintTo(const LawCase& one, std::ostream* out) { *out << one.sources << "in" << one.packets << (one.sturdy ? "sturdy" : ""); }
+void PrintTo(const LawCase& one, std::ostream* out) {
+  *out << one.sources << "in" << one.packets << (one.sturdy ? "sturdy" : "");
+}
 
 using RealRanks = testing::TestWithParam<LawCase>;
 
@@ -163,8 +171,10 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(LawCase{1, 9, 3000}, LawCase{2, 5, 3000}, LawCase{15, 40, 1000},
                     LawCase{16, 400, 1000}, LawCase{24, 48, 1000}, LawCase{38, 187, 1000},
                     LawCase{88, 257, 600}, LawCase{125, 2500, 200}, LawCase{250, 262, 400},
-                    LawCase{250, 342, 300}, LawCase{1250, 1860, 30}, LawCase{4000, 4100, 20, {1, 8}},
-                    LawCase{10'000, 11'208, 6, {8}}, LawCase{88, 257, 1500, {0}, true}, LawCase{250, 342, 800, {0}, true}, LawCase{1250, 1420, 100, {0}, true}));
+                    LawCase{250, 342, 300}, LawCase{1250, 1860, 30},
+                    LawCase{4000, 4100, 20, {1, 8}}, LawCase{10'000, 11'208, 6, {8}},
+                    LawCase{88, 257, 1500, {0}, true}, LawCase{250, 342, 800, {0}, true},
+                    LawCase{1250, 1420, 100, {0}, true}));
 
 TEST(Law, WouldBeBrokenWithoutTheShuffle) {
   constexpr std::uint32_t kDraws = 100;

@@ -373,8 +373,7 @@ TEST(Phone, ABatchHoldsOnlyAStripOfAHugeLayer) {
     const auto heap_bytes = [] {
       return static_cast<double>(mallinfo2().uordblks + mallinfo2().hblkhd);
     };
-    Stage stage({{kSources * packet_bytes, 4 * kSources, kAnyShuffled}},
-                packet_bytes);
+    Stage stage({{kSources * packet_bytes, 4 * kSources, kAnyShuffled}}, packet_bytes);
     stage.lose(0, 2 * kSources);  // So each phone has to recover half of it.
     Phones& phones = stage.tune();
     std::vector<std::uint32_t> batch(Phones::batch_size(10'000));

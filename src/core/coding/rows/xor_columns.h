@@ -20,7 +20,7 @@ class XorColumns {
 
  private:
   RepairParameters parameters_;
-  std::vector<std::uint32_t> drawn_;  // One shuffled row, or all rounds so far.
+  std::vector<std::uint32_t> drawn_;    // One shuffled row, or all rounds so far.
   std::vector<std::uint8_t> is_drawn_;  // By column.
 };
 

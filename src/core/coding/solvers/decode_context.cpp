@@ -10,7 +10,8 @@ constexpr std::size_t kLeanStripBytes = 48 << 10;
 
 }  // namespace
 
-void multiply_within(Scratch allowed, const Product& product, void (*multiply)(const Product& part)) {
+void multiply_within(Scratch allowed, const Product& product,
+                     void (*multiply)(const Product& part)) {
   if (allowed == Scratch::kAmple) return multiply(product);
   constexpr std::size_t kMostOutputs = 16;
   constexpr std::size_t kMostColumns = 64;

@@ -32,7 +32,8 @@ struct DecodeWork {
 inline constexpr std::size_t kSpareDenseRows = 64;
 
 // The kernels set up to 215 kB aside for a large product, which a lean one avoids.
-void multiply_within(Scratch allowed, const Product& product, void (*multiply)(const Product& part));
+void multiply_within(Scratch allowed, const Product& product,
+                     void (*multiply)(const Product& part));
 
 struct DecodeContext {
   DecodeContext(const Kernel& chosen, Scratch memory)

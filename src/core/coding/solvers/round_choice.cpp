@@ -120,7 +120,8 @@ std::vector<std::uint32_t> choose_from_rounds(RepairRows& rows, const HeardLayer
 
   BinaryBasis basis(heard.lost.size());
   std::vector<bool> is_taken(by_number.size());
-  for (const std::uint32_t number : peeler.peeled()) is_taken[number] = basis.add(by_number[number]);
+  for (const std::uint32_t number : peeler.peeled())
+    is_taken[number] = basis.add(by_number[number]);
   for (std::size_t number = 0; number < by_number.size(); ++number) {
     is_taken[number] = is_taken[number] || basis.add(by_number[number]);
   }

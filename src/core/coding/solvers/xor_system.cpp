@@ -153,7 +153,8 @@ void XorSystem::trace_shares(auto words) {
     const std::size_t from = holders_[entry_column(entry)];
     const std::size_t to = entry_row(entry);
     const std::uint64_t all = -std::uint64_t{from != to};
-    for (std::size_t w = 0; w < words; ++w) shares[to * words + w] ^= shares[from * words + w] & all;
+    for (std::size_t w = 0; w < words; ++w)
+      shares[to * words + w] ^= shares[from * words + w] & all;
   }
 }
 

@@ -5,8 +5,8 @@
 //   2. Where there is no such row, set an unknown aside as inactive, and peel on.
 //   3. Each spare row is now a sum of inactive unknowns. Eliminate over GF(2).
 //
-// The inactive unknowns that stay free are the shortfall: the nullity of the rows. There is no limit
-// to their number. Which rows it takes depends only on the packets heard.
+// The inactive unknowns that stay free are the shortfall: the nullity of the rows. There is no
+// limit to their number. Which rows it takes depends only on the packets heard.
 #pragma once
 
 #include <cstdint>
