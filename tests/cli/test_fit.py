@@ -9,6 +9,8 @@ import pytest
 
 from program import EXAMPLES, SMALL_CELL, Program, write_scenario
 
+pytestmark = pytest.mark.needs(cores=1)
+
 VENUE = EXAMPLES / "measured-venue"
 FIT_WALK = ("fit", VENUE / "walk.txt", "--format", "1-is-lost", "--interval-ms", 20)
 WITHOUT_LAST_LOSS = SMALL_CELL[: SMALL_CELL.rindex("loss =")]

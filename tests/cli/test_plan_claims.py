@@ -10,6 +10,8 @@ import pytest
 
 from program import EXAMPLES, Program, write_scenario
 
+pytestmark = pytest.mark.needs(cores=1)
+
 HALF_TIME = EXAMPLES / "half-time.toml"
 OWN_FRAME = ("--set", "spread_ms=0")
 BOTH_WAYS = pytest.mark.parametrize("spread", [(), OWN_FRAME], ids=["spread", "own-frame"])

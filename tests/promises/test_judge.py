@@ -34,6 +34,8 @@ from promises.judge.verdict_rules import Tally
 from promises.run_directory import Settings
 from promises.schedules import on
 
+pytestmark = pytest.mark.needs(cores=1)
+
 RUN = 7
 PHONES = 8
 SETTINGS = Settings(

@@ -46,6 +46,8 @@ from promises.test_judge import (
     outcomes,
 )
 
+pytestmark = pytest.mark.needs(cores=1)
+
 ALL = slice(None)
 SIMULATED = outcomes(0, 2, Cause.LOSS, Absence.PRESENT)
 BRIEF, LONG = (10.2, 10.4), (9.5, 13.5)

@@ -47,6 +47,10 @@ function(schedule test cores)
     set(cores ${test_core_count})
   endif()
   string(MAKE_C_IDENTIFIER "${test}" key)
+  # A new fault test is seldom quick, and must not start last.
+  if("faults" IN_LIST ARGN AND NOT DEFINED seconds_of_${key})
+    set(seconds_of_${key} 30)
+  endif()
   math(EXPR cost "${cores} * (${seconds_of_${key}} + 1)")
   # These load their cores as far as `run` measures that they can bear. Two would slow each other
   # through the caches that cores share. They take turns, so they must start first.
@@ -70,8 +74,8 @@ string(JOIN "|" long_plans "Audit/(Motley|Peaky|EachSegment)" Peaks/Match Budget
   TheBaseGoesRobustly ProtectingTheGroupNeverNeedsMore CostsNoMoreBitrate ARefusalOnOneLongOutage)
 
 # Outside the core, these suites have one thread and no real clock.
-string(JOIN "|" unclocked Excuses ClockEstimate Vote Leaps FeedSchedule FeedMessage Inventory Pace
-  Timetable Dispute Grid Replay)
+string(JOIN "|" unclocked Excuses Losses ClockEstimate Vote Leaps FeedSchedule FeedMessage Inventory
+  Pace Timetable Dispute Grid Replay)
 
 # The tests of the part in src/FOLDER.
 function(schedule_unit_tests folder)
