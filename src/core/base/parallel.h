@@ -1,7 +1,8 @@
 // Loops that share their turns out among the process's one pool of threads.
 //
-// Whoever starts a loop takes turns too, and then waits only for turns that have begun. So loops may
-// nest, and may run under a lock. The pool starts with the first loop, and sleeps while it is idle.
+// Whoever starts a loop takes turns too, and then waits only for turns that have begun. So loops
+// may nest, and may run under a lock. The pool starts with the first loop, and sleeps while it is
+// idle.
 #pragma once
 
 #include <array>
@@ -10,8 +11,8 @@
 
 namespace layercast::inline base {
 
-// How many threads a loop may have. At first, one for each core that the process may run on. With 1,
-// no pool is started. Returns the number before.
+// How many threads a loop may have. At first, one for each core that the process may run on. With
+// 1, no pool is started. Returns the number before.
 std::size_t use_threads(std::size_t threads);
 
 // Calls work(0) to work(count - 1), and begins them in that order. After an exception no further

@@ -51,7 +51,9 @@ Assessment assess_plan(const Planner& planner, const Progress& progress) {
   Prediction prediction;
   side_by_side(
       threads_for(assessment.used_slots),
-      [&] { prediction = predict(scenario, run, found.certified.value_or(CertifiedRun()).findings); },
+      [&] {
+        prediction = predict(scenario, run, found.certified.value_or(CertifiedRun()).findings);
+      },
       [&] { assessment.min_budget_kbps = min_budget_kbps(memory); },
       [&] {
         assessment.limiting = view_of(planner, neediest_under(found.budgets.peak().policy).segment);
@@ -81,8 +83,9 @@ Assessment assess(const Planner& planner, const Progress& progress) {
   side_by_side(
       threads_for(eased.given().budget), [&] { assessment = assess_plan(planner, progress); },
       [&] { at_promise = &eased != &planner.memory() ? eased.min_slots() : std::nullopt; });
-  assessment.min_budget_at_promise =
-      at_promise.value_or(~0U) < assessment.min_budget.value_or(~0U) ? at_promise : assessment.min_budget;
+  assessment.min_budget_at_promise = at_promise.value_or(~0U) < assessment.min_budget.value_or(~0U)
+                                         ? at_promise
+                                         : assessment.min_budget;
   return assessment;
 }
 

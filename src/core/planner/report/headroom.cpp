@@ -180,8 +180,9 @@ class HeadroomSearch {
   // it steps up to the first length that fails.
   std::optional<double> longest_fades(const LossModel& model) const {
     constexpr double kShortest = 1.0 / 4096;
-    return edge_near(1, kShortest, kLongestFadesTried, halvings(),
-                     [&](double factor) { return keeps_promise(with_longer_fades(model, factor)); });
+    return edge_near(1, kShortest, kLongestFadesTried, halvings(), [&](double factor) {
+      return keeps_promise(with_longer_fades(model, factor));
+    });
   }
 
   int halvings() const { return is_one_of_many(scenario_) ? 3 : 6; }
@@ -213,9 +214,8 @@ std::vector<Headroom> headroom_by(const Scenario& scenario, std::size_t slots, c
 
 std::vector<Headroom> headroom(const Scenario& scenario, const Allocation& allocation) {
   const Broadcast broadcast(scenario.timeline(), allocation);
-  return headroom_by(scenario, broadcast.slots.size(), [&](const Group& group) {
-    return keeps_promise(scenario, broadcast, group);
-  });
+  return headroom_by(scenario, broadcast.slots.size(),
+                     [&](const Group& group) { return keeps_promise(scenario, broadcast, group); });
 }
 
 std::vector<Headroom> headroom(const Planner& planner) {
@@ -228,8 +228,8 @@ std::vector<Headroom> headroom(const Planner& planner) {
   const std::vector<PlacedPick> picks =
       strata.placed_picks(picks_for_each_group(scenario, run, kPicks));
   return headroom_by(scenario, run.block().size(), [&](const Group& group) {
-    return sample_reach(strata, picks, group.loss, group.coverage, group.target_layer)
-               .on_target >= scenario.promise;
+    return sample_reach(strata, picks, group.loss, group.coverage, group.target_layer).on_target >=
+           scenario.promise;
   });
 }
 

@@ -215,7 +215,7 @@ class Adviser {
     const PlannedRun& run = planner.memory().run();
     const Prediction calm = predict(planner.memory().assumed(), run, certified->findings);
     AdvisedRun advice{scenario, calm.risk, planner.scenario().spread().ms, calm.mean_kbps,
-                  most_layers_sent(run)};
+                      most_layers_sent(run)};
     Channels all = channels_;
     all.insert(all.end(), brief_.begin(), brief_.end());
     if (all.empty()) return advice;

@@ -102,7 +102,8 @@ Forecast settle(Policy& policy, bool only_to_tell) {
     const bool is_on_aim = forecast.ratio <= 1 && (priced > 1 - 2 * close || wanted == kLeastCost);
     if (weighs_bitrate ? is_on_aim || (is_balanced && wanted == kMostCost) : is_balanced) break;
   }
-  if (!policy.terms.empty() && (best.ratio <= 1 || tried.each_segment == policy.each_segment)) return best;
+  if (!policy.terms.empty() && (best.ratio <= 1 || tried.each_segment == policy.each_segment))
+    return best;
   return forecast_of(PlannedRun(policy, policy.strata()));
 }
 

@@ -59,7 +59,8 @@ Policy with_least_spread(const Policy& policy, const FixedSpread& fixed) {
   const std::vector<std::uint32_t> spreads =
       shorter_spreads(chosen.tables->order().spread.ms, policy.problem().scenario().segment_ms);
   if (!spreads.empty() && !serves(0))
-    last_for_which(std::ssize(spreads), 0, [&](std::size_t index) { return serves(spreads[index]); });
+    last_for_which(std::ssize(spreads), 0,
+                   [&](std::size_t index) { return serves(spreads[index]); });
   return chosen;
 }
 

@@ -83,8 +83,8 @@ Policy Policy::with_allowed(std::vector<double> allowed) const {
 
 Policy Policy::for_problem(const Problem& other) const {
   Policy changed = *this;
-  changed.tables = std::make_shared<Tables>(other.under(problem().restriction()), tables->order(), tables->allowed(),
-                                            tables->binding_promises());
+  changed.tables = std::make_shared<Tables>(other.under(problem().restriction()), tables->order(),
+                                            tables->allowed(), tables->binding_promises());
   return changed;
 }
 

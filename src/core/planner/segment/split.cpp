@@ -175,8 +175,7 @@ class SplitSearch {
   bool looks_better(const Trial& best, const std::vector<std::uint8_t>& modes, std::size_t layer) {
     constexpr double kAboutAsWell = 1.05;
     const Split same{best.split.packets, modes};
-    if (is_exact_ || same.packets[layer] < sources(same, layer))
-      return is_exact_;
+    if (is_exact_ || same.packets[layer] < sources(same, layer)) return is_exact_;
     return finished({same}).cost < kAboutAsWell * best.cost;
   }
 
@@ -322,7 +321,8 @@ std::vector<Split> split_slots(const Policy& policy, std::span<const SizeClass> 
   std::map<const LayerSizes*, std::vector<std::size_t>> by_cover;
   for (std::size_t index = 0; index < classes.size(); ++index)
     by_cover[&policy.cover_of(classes[index].sizes)].push_back(index);
-  const std::vector covers(std::move_iterator(by_cover.begin()), std::move_iterator(by_cover.end()));
+  const std::vector covers(std::move_iterator(by_cover.begin()),
+                           std::move_iterator(by_cover.end()));
   std::vector<Split> splits(classes.size());
   in_parallel(covers.size(), covers.size() / kWorthAThread, [&](std::size_t turn) {
     const auto& [cover, members] = covers[turn];
@@ -354,11 +354,13 @@ Allocation allocate(const Policy& policy, const Block& block, const LayerSizes& 
           divide_up(some[layer], problem.scenario().packet_bytes_in(mode)));
     };
     // The certificate of a cover's dense rows says nothing of a smaller segment's XOR rows.
-    const bool is_shuffled = codes.shuffled[layer] && shuffled_code(sources_of(cover), packets, codes.sturdy).shuffled;
+    const bool is_shuffled =
+        codes.shuffled[layer] && shuffled_code(sources_of(cover), packets, codes.sturdy).shuffled;
     const std::uint32_t sources = sources_of(sizes);
     allocation.layers.push_back(
         {sources, packets,
-         is_shuffled ? shuffled_code(sources, packets, codes.sturdy) : problem.plain_code(layer), mode});
+         is_shuffled ? shuffled_code(sources, packets, codes.sturdy) : problem.plain_code(layer),
+         mode});
   }
   return allocation;
 }

@@ -46,11 +46,13 @@ TEST(Restriction, EachPlausibleModeIsTriedAloneWithEitherProtection) {
   scenario.modes = {{"slow", 4}, {"near", 15}, {"fast", 16}};
   scenario.groups[0].loss.modes.resize(3);
   const SlotOrder order{{}, Profile::even(1)};
-  EXPECT_EQ(restrictions_of(Problem(scenario), order), (std::vector<Restriction>{{false, 1}, {false, 2}}));
+  EXPECT_EQ(restrictions_of(Problem(scenario), order),
+            (std::vector<Restriction>{{false, 1}, {false, 2}}));
   scenario.protect = Protect::kGroup;
   EXPECT_EQ(restrictions_of(Problem(scenario), order).size(), 5);
   scenario.coding.modes = {0};
-  EXPECT_EQ(restrictions_of(Problem(scenario), order), (std::vector<Restriction>{{.worst_phone = true}}));
+  EXPECT_EQ(restrictions_of(Problem(scenario), order),
+            (std::vector<Restriction>{{.worst_phone = true}}));
 }
 
 }  // namespace
