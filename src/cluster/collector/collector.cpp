@@ -83,9 +83,10 @@ class Collector final : public Role {
       count(answer);
       show_witnesses(answer);
     };
-    writers_.emplace(*writer, std::make_unique<Taker>(
-        archive_, std::move(link),
-        Taker::Options{.host = writer, .answered = answered, .has_expired = has_expired_}));
+    writers_.emplace(*writer, std::make_unique<Taker>(archive_, std::move(link),
+                                                      Taker::Options{.host = writer,
+                                                                     .answered = answered,
+                                                                     .has_expired = has_expired_}));
   }
 
   void accept_taker(std::unique_ptr<Link> link) {

@@ -115,7 +115,8 @@ class Tower : public Role {
     const RunSettings& settings = run_.fixed()->settings;
     const Duration end = settings.scenario.deadline_of(settings.scenario.segments - 1);
     const auto roll = send_log_->take_last_roll(run_.clock()->at_least(now) - end, now);
-    if (roll && roll->collectors != 0 && !RangeSet({0, settings.hosts}).without(roll->heard).empty()) {
+    if (roll && roll->collectors != 0 &&
+        !RangeSet({0, settings.hosts}).without(roll->heard).empty()) {
       reporter_.mark_last_roll(*roll);
     }
   }

@@ -61,7 +61,8 @@ std::span<const ClockReading> HostClocks::readings_after(const Batch& batch) con
 
 TowerSet HostClocks::towers_outlasting(std::uint32_t segment) const {
   const Scenario& scenario = settings_.scenario;
-  const Duration until = scenario.deadline_of(segment) + kDeadlineToRecord + settings_.head_start() - Duration(1);
+  const Duration until =
+      scenario.deadline_of(segment) + kDeadlineToRecord + settings_.head_start() - Duration(1);
   const std::uint64_t later =
       std::min<std::uint64_t>(until / scenario.times().frame_length(), scenario.segments - 1);
   TowerSet towers = 0;

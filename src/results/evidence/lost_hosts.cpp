@@ -143,7 +143,8 @@ class Inquest {
     silence.is_final = true;
     const std::uint64_t end = silence.segments.end;
     const std::uint64_t reach = frames_in(kLongestStart + times_.block_end(0)) + 1;
-    const std::uint64_t first = std::max<std::uint64_t>(end - std::min(end, reach), *silence.lost_from + 1);
+    const std::uint64_t first =
+        std::max<std::uint64_t>(end - std::min(end, reach), *silence.lost_from + 1);
     if (is_unseen_in(first - 1, start.host, silence)) explain({first, end}, start.id, own, silence);
   }
 

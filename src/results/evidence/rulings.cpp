@@ -14,8 +14,8 @@ constexpr int kFirstFormatWithRolls = 5;
 
 }  // namespace
 
-Rulings::Rulings(const RunSettings& settings, const Holdings& holdings, const SegmentClaims& records,
-                 const Consult& consult)
+Rulings::Rulings(const RunSettings& settings, const Holdings& holdings,
+                 const SegmentClaims& records, const Consult& consult)
     : settings_(settings),
       formats_(records.formats),
       absences_(settings, holdings, records.incarnations) {
@@ -31,7 +31,8 @@ Rulings::Rulings(const RunSettings& settings, const Holdings& holdings, const Se
   if (!reported.empty()) segments_reported_ = reported.ranges().back().end;
 }
 
-SegmentOutcomes Rulings::on(std::uint32_t segment, SegmentClaims claims, const Consult& consult) const {
+SegmentOutcomes Rulings::on(std::uint32_t segment, SegmentClaims claims,
+                            const Consult& consult) const {
   std::set<int> earlier = claims.formats.empty() ? formats_ : claims.formats;
   earlier.erase(earlier.lower_bound(kOldestFormatOfTodaysRule), earlier.end());
   const std::uint32_t budget = settings_.scenario.budget;

@@ -176,9 +176,9 @@ struct Batch {
   IncarnationId incarnation = 0;
   std::uint32_t segment = 0;
 
-  // By seat: see PhoneAssignment. A host never writes kOffAir, kCutOff or kGone, since it cannot know what
-  // the towers sent. It writes kFeed, and the evidence below. Where slots are missing, its
-  // absences are only claims.
+  // By seat: see PhoneAssignment. A host never writes kOffAir, kCutOff or kGone, since it cannot
+  // know what the towers sent. It writes kFeed, and the evidence below. Where slots are missing,
+  // its absences are only claims.
   std::vector<Outcome> outcomes;
   std::vector<PlanDigest> plans_heard;
 
@@ -239,8 +239,7 @@ struct Batch {
   // Its outcomes depend on what other nodes say of its slots.
   bool needs_witnesses() const {
     return !missing_slots.empty() || excuse != Excuse::kNone || partly_away ||
-           silent_collectors != 0 ||
-           overdue;
+           silent_collectors != 0 || overdue;
   }
 
   // Those phones that are not absent already.

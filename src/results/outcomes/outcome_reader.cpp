@@ -37,7 +37,9 @@ OutcomeReader::Contents OutcomeReader::contents_of(std::uint32_t segment) {
 }
 
 OutcomeReader::OutcomeReader(const RunDirectory& run)
-    : settings_(run.settings()), written_off_(run.written_off()), reports_(run, damage_.unreadable_stores) {
+    : settings_(run.settings()),
+      written_off_(run.written_off()),
+      reports_(run, damage_.unreadable_stores) {
   const Contents records = contents_of(kIncarnationRecord);
   records_damaged_ = records.is_damaged || reports_.may_lack_any();
   rulings_.emplace(settings_, reports_.holdings(), records.claims, [this](std::uint32_t segment) {

@@ -151,8 +151,7 @@ Sentences doubtful_groups(const RunSettings& settings, const Verdict& verdict) {
   Sentences found = shortfalls(settings, verdict, true);
   if (found.empty()) return found;
   for (const auto& [doubt, hosts] : verdict.doubts) {
-    found.push_back(
-        fmt::format("In doubt, since {}: {}.", lacking_witness(doubt), places(hosts)));
+    found.push_back(fmt::format("In doubt, since {}: {}.", lacking_witness(doubt), places(hosts)));
   }
   return found;
 }

@@ -126,11 +126,14 @@ void History::step_tower(std::uint32_t index) {
   const Duration since_the_end = time_ - scenario_.deadline_of(scenario_.segments - 1);
   if (const auto roll = tower.log.take_last_roll(since_the_end, now())) {
     const Incarnation::Mark mark{.last_roll = roll};
-    deliver(Incarnation{.run = kRun, .host = kFirstTowerWriter + index, .id = 2, .mark = mark}, bit);
+    deliver(Incarnation{.run = kRun, .host = kFirstTowerWriter + index, .id = 2, .mark = mark},
+            bit);
   }
 }
 
-void History::open(OpenLinks& links, std::uint32_t writer) const { links[writer] = time_ + linger_; }
+void History::open(OpenLinks& links, std::uint32_t writer) const {
+  links[writer] = time_ + linger_;
+}
 
 RangeSet History::take_linked(OpenLinks& links) const {
   RangeSet linked;
@@ -300,7 +303,8 @@ void History::take(Process& process, const RangeSet& slots) const {
     for (SlotNumber slot = range.begin; slot < range.end; ++slot) {
       if (!schedule_.is_in_good_time(slot, time_))
         process.lagged.insert(schedule_.segment_of(slot));
-      if (time_ > schedule_.needed_by(schedule_.segment_of(slot))) process.overdue.add(Range::only(slot));
+      if (time_ > schedule_.needed_by(schedule_.segment_of(slot)))
+        process.overdue.add(Range::only(slot));
     }
     process.held.add(range);
     process.heard.bundle = process.heard.back_end = now() + 1ms;

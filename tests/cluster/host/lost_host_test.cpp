@@ -46,8 +46,9 @@ class Losses : public Excuses {
 
   bool was_away(const History& history, HostSegment place) const {
     const auto [host, segment] = place;
-    return history.was_away(host, scenario.start_of(segment) - kLead - kStep,
-                            turn_of(scenario, segment).to + kSealDelay + kSpoolPatience + 2 * kStep);
+    return history.was_away(
+        host, scenario.start_of(segment) - kLead - kStep,
+        turn_of(scenario, segment).to + kSealDelay + kSpoolPatience + 2 * kStep);
   }
 
   testing::AssertionResult is_gone_only_if_away_and_unfed(const std::vector<Breakdown>& faults) {
@@ -113,9 +114,10 @@ TEST_F(Losses, ExcuseNothingThatAHostOrASubtreePlayedOutOfTheCollectorsReach) {
   for (int trial = 0; trial < 100; ++trial) {
     draw_long_run();
     const std::uint32_t subtree = victims();
-    ASSERT_TRUE(is_gone_only_if_away_and_unfed({{kOtherRelays, subtree, -3s, kForGood},
-                                                {kHostToCollectors, subtree, between(0s, 4s), kForGood},
-                                                loss_of(subtree, between(10s, 18s))}));
+    ASSERT_TRUE(
+        is_gone_only_if_away_and_unfed({{kOtherRelays, subtree, -3s, kForGood},
+                                        {kHostToCollectors, subtree, between(0s, 4s), kForGood},
+                                        loss_of(subtree, between(10s, 18s))}));
   }
   EXPECT_GT(absences, 300);
 }
@@ -198,8 +200,9 @@ TEST_F(Losses, AreNotAssumedOfHostsThatTheBackEndCannotReach) {
 TEST_F(Losses, NorOfAHostThatIsFedOrWhoseSupervisorIsHeard) {
   for (int trial = 0; trial < 100; ++trial) {
     draw_long_run();
-    const auto fault = one_of<Breakdown>({{kHostRuns | kNoSupervisor, 1, between(0s, 26s), kForGood},
-                                          {kHostToCollectors, 1, between(0s, 4s), kForGood}});
+    const auto fault =
+        one_of<Breakdown>({{kHostRuns | kNoSupervisor, 1, between(0s, 26s), kForGood},
+                           {kHostToCollectors, 1, between(0s, 4s), kForGood}});
     ASSERT_TRUE(everywhere(history_of({fault}), [&](HostSegment place, auto outcome) {
       return place.first != 0 || scenario.start_of(place.second) < fault.from || !outcome;
     }));

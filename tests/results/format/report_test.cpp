@@ -55,8 +55,8 @@ TEST(Report, NoHostCanClaimToBeGone) {
 
 TEST(Report, ATowersRecordComesBackAsItWasSealed) {
   SendRecord record{5,     kFirstTowerWriter + 1, 9,
-                          40,    RangeSet({3, 2500}),   0b101,
-                          0b100, RangeSet({1, 3}),      RangeSet({0, 1})};
+                    40,    RangeSet({3, 2500}),   0b101,
+                    0b100, RangeSet({1, 3}),      RangeSet({0, 1})};
   record.children.add({0, 8});
   record.roll = {0b011, RangeSet({3, kFirstTowerWriter + 1})};
   EXPECT_EQ(std::get<SendRecord>(unseal(seal(record))), record);

@@ -14,8 +14,7 @@ HostWard::HostWard(Network& network, const Layout& layout, const Path& data_dire
 void HostWard::note_death() {
   const std::optional<Predecessor> dead = read_progress(progress_file_);
   if (!dead || dead->death == Death::kKilled || dead->is_outdated) return;
-  const std::optional<Incarnation> mark =
-      Lineage(dead->progress.incarnation.host, dead).mark_end();
+  const std::optional<Incarnation> mark = Lineage(dead->progress.incarnation.host, dead).mark_end();
   if (!mark || std::exchange(told_, mark->mark->end) == mark->mark->end) return;
 
   const Report report = seal(*mark);
@@ -26,9 +25,9 @@ void HostWard::note_death() {
     const auto received = [&link, receipt](std::string_view answer) {
       if (answer == receipt) link.reset();
     };
-    link = network_.dial(node, kGiveService,
-                         {.opened = [&link, delivery] { link->send(delivery); },
-                          .received = received});
+    link = network_.dial(
+        node, kGiveService,
+        {.opened = [&link, delivery] { link->send(delivery); }, .received = received});
   }
 }
 
