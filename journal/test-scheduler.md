@@ -26,5 +26,5 @@ A case still runs in a process of its own, since many enter namespaces or change
 |---|---|
 | Pinned cores are a test's own | They share caches, and virtual ones probably physical cores. H12 runs the largest crowd that `run` advises. At bd983b5 it missed 4,266 of 1.5 million outcomes beside four other heavy cases, and failed CI. Beside compilers on other cores it missed 22%. So tests at full load take turns, and H12 runs alone. We did not prove that this was the cause of the first failure. |
 | A trial needs the three cores that its runner counted | That was its mean. Pinned to three, `relays_without_slack` and `first_tier` missed 4 and 2 outcomes as eight paused hosts woke together. In the first, the hosts spent 740 ms of CPU on a segment that had 300 ms left. So a trial with two tiers has four cores, and seven with 28 hosts or a deadline of 200 ms. |
-| A test with no clock needs one core | `simulate` takes its threads from the affinity, so its threads would have gone untested. The default is two. |
+| A test with no clock needs one core | `simulate` takes its threads from the affinity, so its threads would have gone untested. The default is two, but for cases with no clock. |
 | Idle priority makes the emulator free | Its planner tests took 20,800 s in all, where the same machine needs 2,100 for more tests. The longest 33 are no longer emulated, which is a loss. Plans and outcomes are still compared between the two architectures. |
