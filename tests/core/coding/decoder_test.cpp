@@ -164,9 +164,9 @@ TEST_P(Decoding, RecoversTheShuffledCodeExactlyWhenTheRankIsFull) {
 TEST_P(Decoding, RecoversAShuffledLayerWithHundredsOfInactiveUnknowns) {
   for (const Scratch scratch : {Scratch::kAmple, Scratch::kLean}) {
     Decoder decoder(kernel(), scratch);
-    Trial trial({1500, 4000, shuffled_code(1500, 4000)}, 0.61, 1);
+    Trial trial({2000, 5333, shuffled_code(2000, 5333)}, 0.61, 1);
     const DecodeWork work = trial.decode(decoder);
-    ASSERT_EQ(work.rank, 1500);
+    ASSERT_EQ(work.rank, 2000);
     EXPECT_GT(work.inverted, 256);
     EXPECT_TRUE(trial.is_exact());
   }

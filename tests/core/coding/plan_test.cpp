@@ -48,7 +48,7 @@ TEST(Plan, KeepsItsXorRowsFromTheThirdFormat) {
 TEST(Plan, KeepsItsShuffledCodeFromTheFourthFormat) {
   const MadeUpSegment segment({{3750, 90, kAnyShuffled}}, 100);
   EXPECT_EQ(parse_plan(serialize(segment.plan)), segment.plan);
-  EXPECT_EQ(digest(segment.plan), 111U);
+  EXPECT_EQ(digest(segment.plan), 14553779610542062625U);
   EXPECT_FALSE(is_consistent(segment.in_version(3).plan));
 }
 

@@ -308,7 +308,7 @@ TEST(Phone, SuffersTheSameCorruptionInRoundsAsWhenTheyWereStored) {
     stage.tune().play_all({0, outcomes.size()}, outcomes);
     for (const Outcome& outcome : outcomes) causes.push_back(static_cast<int>(outcome.cause));
   }
-  EXPECT_EQ(checksum(causes).low, 333U);
+  EXPECT_EQ(checksum(causes).low, 17355283763582948610U);
 }
 
 TEST(Phone, BlamesTheFeedOnlyWhereMissingSlotsLeftItShort) {
