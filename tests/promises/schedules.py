@@ -322,7 +322,7 @@ SCHEDULES = {
         10,
         on("tower-1", Kind.KILL, 1.4, 20) + on("host-1", Kind.KILL, 3.6, 5.1),
         must_see=["outcomes absent: down"],
-        options=["--phones=1000", "--set=budget=1050"],
+        options=["--phones=1000", "--set=budget=1050", "--set=spread_ms=750"],
         hosts=10,
         scenario=KESTREL,
         equal_towers=True,

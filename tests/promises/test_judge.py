@@ -63,7 +63,7 @@ DOWN = 0, Cause.MISSED, Absence.DOWN
 # It plays phones 2 and 6.
 RECEIVER = "host-1/1"
 # The phones of host-1.
-SEATS = SETTINGS.phones_of(0)
+SEATS = slice(0, None, SETTINGS.hosts)
 UNFED = 0, Cause.FEED, Absence.PRESENT
 CUT_OFF = 0, Cause.FEED, Absence.CUT_OFF
 PAUSED = 0, Cause.MISSED, Absence.PAUSED

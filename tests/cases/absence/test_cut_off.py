@@ -219,7 +219,8 @@ def test_a_cut_at_the_end_stands_while_the_towers_pause():
 @fault_case("H2", cores=6)
 def test_long_cuts_leave_phones_absent_or_right():
     """Long cuts of host-1 must leave its phones absent or right. host-2 is the control."""
-    options = ["--set", "budget=1040", "--segments", 44, "--hosts", 2, "--receivers-per-host", 1]
+    options = ["--set=budget=1040", "--set=spread_ms=750", "--segments", 44]
+    options += ["--hosts", 2, "--receivers-per-host", 1]
     cuts = "".join(fault(1.5 + 5 * turn, "cut", "host-1", 4.04 + 0.02 * turn) for turn in range(8))
     phones = largest_accepted(KESTREL.read_text(), *options)
     run = Run("run", KESTREL.read_text() + cuts, *options, "--phones", phones, "--force")

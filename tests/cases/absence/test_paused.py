@@ -209,7 +209,8 @@ def test_a_pause_across_the_last_deadline_is_absence():
 def test_many_short_pauses_are_absence():
     """A host that is paused for 99% of 11 s, in pauses of under 1.5 s each, must be absent."""
     pauses = "".join(fault(round(2 + 1.405 * turn, 3), "pause", "host-1", 1.4) for turn in range(8))
-    run = Run("run", KESTREL.read_text() + pauses, "--phones", 400, "--segments", 16)
+    options = "--phones", 400, "--segments", 16, *sets(spread_ms=350)
+    run = Run("run", KESTREL.read_text() + pauses, *options)
     verdict = run.result()
     struck, spared = (spoilt(run.counts(lambda phone: phone % 2 == host)) for host in (0, 1))
     finish(UNSURE if spared else BUG if struck else RIGHT, summary(verdict))

@@ -246,7 +246,7 @@ def test_a_pause_during_a_reading_changes_no_acknowledged_outcome():
             "--phones=200",
             "--receivers-per-host=20",
             "--wait=15",
-            *sets(segment_ms=200, budget=800, plan_ahead=50),
+            *sets(segment_ms=200, spread_ms=750, budget=800, plan_ahead=50),
             scenario=KESTREL,
         )
         run.on_air()

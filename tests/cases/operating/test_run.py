@@ -115,7 +115,7 @@ def test_a_broken_run_ends_within_its_wait():
     broke it.
     """
     LAST_DEADLINE, WAIT, GRACE = 7, 15, 5
-    ARENA = KESTREL.read_text()
+    ARENA = "spread_ms = 750\n" + KESTREL.read_text()
     EVENT = '\n[[event]]\nat_s = 1\nfor_s = 3\ngroup = "*"\nloss = 0.3\nburst_ms = 1000\n'
 
     def trial(out, scenario):

@@ -782,7 +782,7 @@ def test_a_fetched_run_does_not_deny_restarts():
     """
     cluster = small_cluster(2, EXAMPLES / "same-average.toml").start()
     options = ["--phones", 40, "--segments", 10, "--wait", 40, faults((3, "kill", "host-1", 1))]
-    first = cluster.run("first", *options).result()
+    first = cluster.run("first", *options, "--set=spread_ms=750").result()
     fetched = cluster.fetch("fetched").json
     text = call("report", "fetched").stdout
     assert first["node_restarts"] >= 1
