@@ -101,7 +101,7 @@ class FitCommand : public Command {
     goal_.promise = promise_;
     goal_.has_true_times = format_ != "counts";
     goal_.plan_for = default_plan_for(promise_);
-    goal_.spread_ms = usual_spread_ms(deadline_ms_, static_cast<std::uint32_t>(goal_.segment_ms));
+    goal_.spread_ms = longest_spread_ms(deadline_ms_, static_cast<std::uint32_t>(goal_.segment_ms));
     const TraceFit fit = fit_trace(replay_, goal_);
     if (format_ == "counts") fit_scattered_losses(inputs);
     if (json_) {

@@ -36,11 +36,6 @@ inline constexpr std::uint32_t kMaxEdgePercent = 50;
 
 inline constexpr std::uint32_t kMaxSpreadSegments = 100;
 
-// The most that the planner takes by itself. A large crowd needs the last quarter to decode.
-constexpr std::uint32_t usual_spread_ms(std::uint32_t deadline_ms, std::uint32_t segment_ms) {
-  return std::min(deadline_ms * 3 / 4, kMaxSpreadSegments * segment_ms);
-}
-
 // The most that a scenario may set.
 constexpr std::uint32_t longest_spread_ms(std::uint32_t deadline_ms, std::uint32_t segment_ms) {
   constexpr std::uint32_t kLeastMarginMs = 50;

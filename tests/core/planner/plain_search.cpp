@@ -9,6 +9,7 @@
 #include "core/planner/evaluation/reach.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/problem.h"
+#include "core/planner/run/usual_spread.h"
 #include "core/planner/segment/profile.h"
 
 namespace layercast {
@@ -17,8 +18,7 @@ namespace {
 using Counts = std::vector<double>;
 
 Scenario with_longest_spread(Scenario scenario) {
-  scenario.spread_ms =
-      scenario.spread_ms.value_or(usual_spread_ms(scenario.deadline_ms, scenario.segment_ms));
+  scenario.spread_ms = scenario.spread_ms.value_or(usual_spread_ms(Problem(scenario)));
   return scenario;
 }
 

@@ -121,7 +121,9 @@ class OfferSearch {
   std::optional<std::uint32_t> longest_spread() const {
     Scenario changed = scenario_;
     changed.spread_ms = longest_spread_ms(changed.deadline_ms, changed.segment_ms);
-    const bool may_help = memory_.problem().has_fades() && changed.spread_ms != scenario_.spread_ms;
+    const bool may_help =
+        memory_.problem().has_fades() &&
+        changed.spread_ms != widest_spread_ms(memory_.problem(), {scenario_.spread_ms});
     return may_help && fits(changed) ? changed.spread_ms : std::nullopt;
   }
 

@@ -12,6 +12,7 @@
 #include "core/planner/run/profile_fit.h"
 #include "core/planner/run/risk_aims.h"
 #include "core/planner/run/tolerances.h"
+#include "core/planner/run/usual_spread.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -267,9 +268,8 @@ Policy first_policy(const Problem& problem, SlotOrder order) {
 }
 
 std::uint32_t widest_spread_ms(const Problem& problem, const FixedSpread& fixed) {
-  const Scenario& scenario = problem.scenario();
-  return fixed.ms.value_or(
-      problem.has_fades() ? usual_spread_ms(scenario.deadline_ms, scenario.segment_ms) : 0);
+  if (fixed.ms) return *fixed.ms;
+  return problem.has_fades() ? usual_spread_ms(problem) : 0;
 }
 
 std::vector<std::uint8_t> plausible_modes(const Problem& problem, const SlotOrder& order,
