@@ -10,9 +10,10 @@ constexpr std::uint32_t kFewestSources = 16;
 constexpr std::uint32_t kMostSources = 10'000;
 constexpr std::uint32_t kMostPackets = 200'000;
 constexpr std::uint64_t kLeastWeight = 5;
+constexpr std::uint64_t kLeastSturdyWeight = 8;
 constexpr std::uint64_t kTimesAsSturdy = 16;
 // By a phone that hears K packets.
-constexpr std::uint64_t kFurtherDenseHeard = 8;
+constexpr std::uint64_t kFurtherDenseHeard = 6;
 
 struct LawTerms {
   double dense;
@@ -40,7 +41,9 @@ LayerCode shuffled_code(std::uint32_t source_packets, std::uint32_t packets, boo
   constexpr std::uint64_t kOne = 1 << 20;
   std::uint64_t weight = 0;
   for (std::uint64_t uncovered = (8000 + k) * (sturdy ? kTimesAsSturdy : 1) * kOne * (n - k) / n;
-       weight < kLeastWeight || (uncovered > kOne && weight < k / 2); ++weight) {
+       weight < (sturdy ? kLeastSturdyWeight : kLeastWeight) ||
+       (uncovered > kOne && weight < k / 2);
+       ++weight) {
     uncovered = uncovered * k / n;
   }
   const std::uint64_t dense = 7 * n / (10 * weight) + n * (2 * k + 700) / (k * (k + 50)) + 1 +
