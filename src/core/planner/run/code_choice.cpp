@@ -91,8 +91,8 @@ Prediction prediction_of(const CertifiedRun& certified) {
 
 // A risk that the budget cannot bring down is an estimate, and may differ by its error.
 bool is_as_safe(double risk, double with_dense_rows) {
-  constexpr double kError = 1.25;
-  return risk <= (with_dense_rows > kAcceptedRisk ? kError * with_dense_rows : kAcceptedRisk);
+  const double error = std::min(with_dense_rows / 4, 0.02);
+  return risk <= (with_dense_rows > kAcceptedRisk ? with_dense_rows + error : kAcceptedRisk);
 }
 
 class CodeTrials {

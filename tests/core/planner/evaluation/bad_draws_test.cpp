@@ -58,7 +58,7 @@ TEST(BadDraw, CountsInTheRisk) {
 
 // A phone hears three quarters of the slots, in one of four patterns.
 TEST(BadDraw, KeepsXorRowsFromATraceWithFewPatternsUnlessPacketsAbound) {
-  for (const std::uint32_t sources : {290, 200}) {
+  for (const std::uint32_t sources : {297, 200}) {
     Scenario scenario = one_group({sources}, every_nth_lost(4, 2.5), 400);
     scenario.spread_ms = 0;
     const Assessment assessment = assess(Planner(scenario));

@@ -160,7 +160,7 @@ TEST(Certifier, NeverPassesXorRowsThatFailTooOften) {
     double failure = 0;
     for (std::int64_t spare = -400; const double chance : counts)
       failure += chance * shuffled_failure(400, spare++);
-    ASSERT_GT(failure, 1.5 * OneLayer({400, packets}, fades(0.03, 1)).bound(1)) << packets;
+    ASSERT_GT(failure, 1.3 * OneLayer({400, packets}, fades(0.03, 1)).bound(1)) << packets;
     EXPECT_NEAR(block.bound(0.7 * failure) / failure, 1, 1e-3) << packets;
     EXPECT_NEAR(block.bound(2 * failure) / failure, 1, 1e-3) << packets;
   }

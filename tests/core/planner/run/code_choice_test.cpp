@@ -61,7 +61,7 @@ TEST(CodeChoice, ShufflesOnTracesAndStepsInCoversAndForUnforeseenSizes) {
   }
 }
 
-TEST(CodeChoice, KeepsDenseRowsOnlyInThePeakThatHasNoSlotToSpare) {
+TEST(CodeChoice, TakesSlowerRowsOnlyInThePeakThatHasNoSlotToSpare) {
   Scenario scenario = one_group({1000}, independent(0.05), 1);
   scenario.video.sizes.push_back({9000 * scenario.packet_bytes});
   scenario.budget = min_budget(scenario).value();
@@ -71,7 +71,8 @@ TEST(CodeChoice, KeepsDenseRowsOnlyInThePeakThatHasNoSlotToSpare) {
   for (const std::uint32_t segment : {0, 1}) {
     const Plan plan = plan_of(tower, segment);
     EXPECT_EQ(plan, plan_of(planner, segment));
-    EXPECT_EQ(is_all_shuffled(plan), segment == 0);
+    const LayerCode& code = plan.allocation.layers[0].code;
+    EXPECT_EQ(code.shuffled && !code.sturdy, segment == 0);
     EXPECT_LE(least_worst_failure(planner.scenario(), plan.allocation, scenario.groups[0]),
               1 - scenario.plan_for);
   }
