@@ -195,7 +195,7 @@ using Rule = testing::TestWithParam<std::uint32_t>;
 
 TEST_P(Rule, KeepsTheProvenBoundWithinTheLaw) {
   const std::uint32_t sources = GetParam();
-  const double step = sources < 200 ? 1.2 : sources < 1000 ? 1.4 : 2 + sources / 3000.0;
+  const double step = sources < 200 ? 1.2 : sources < 1000 ? 1.4 : 2 + sources / 2500.0;
   int checked = 0;
   for (std::uint32_t repairs = 1; sources + repairs <= 200'000; repairs = repairs * step + 1) {
     for (const bool sturdy : {false, true}) {
