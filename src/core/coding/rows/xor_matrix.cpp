@@ -6,12 +6,6 @@
 #include "core/coding/rows/xor_columns.h"
 
 namespace layercast::inline coding {
-namespace {
-
-// In the mean, a source packet is in this many rows of the head.
-constexpr std::size_t kHeadCover = 9;
-
-}  // namespace
 
 void XorMatrix::draw(const RepairParameters& parameters, std::uint32_t columns,
                      std::uint32_t first_row, std::span<const std::uint32_t> numbers) {
@@ -19,17 +13,13 @@ void XorMatrix::draw(const RepairParameters& parameters, std::uint32_t columns,
   weight_ = parameters.weight;
   first_row_ = first_row;
   end_row_ = first_row + numbers.size();
-  const auto is_in_head = [&](std::size_t number) {
-    return number * weight_ < kHeadCover * columns;
-  };
-  head_end_ = first_row + (std::ranges::find_if_not(numbers, is_in_head) - numbers.begin());
-
   columns_by_row_.resize(numbers.size() * weight_);
   XorColumns drawn(parameters, columns);
   for (auto out = columns_by_row_.begin(); const std::uint32_t number : numbers) {
     out = std::ranges::copy(drawn.of(number), out).out;
   }
   index_columns();
+  index_bands(numbers);
 }
 
 // A counting sort, with a column for the gaps. Filling a column moves the next one's start in
@@ -38,17 +28,29 @@ void XorMatrix::index_columns() {
   starts_.assign(columns_ + 3, 0);
   for (const std::uint32_t column : columns_by_row_) ++starts_[column + 2];
   std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
-  entries_.resize(columns_by_row_.size() + Part::kSlack);
-  const auto fill = [&](std::uint32_t first, std::uint32_t end) {
-    for (std::uint32_t row = first; row < end; ++row) {
-      for (const std::uint32_t column : columns_of(row)) {
-        entries_[starts_[column + 1]++] = xor_entry(row, column);
-      }
+  entries_.resize(columns_by_row_.size() + kSlack);
+  for (std::uint32_t row = first_row_; row < end_row_; ++row) {
+    for (const std::uint32_t column : columns_of(row)) {
+      entries_[starts_[column + 1]++] = xor_entry(row, column);
     }
-  };
-  fill(first_row_, head_end_);
-  head_ends_.assign(starts_.begin() + 1, starts_.end());
-  fill(head_end_, end_row_);
+  }
+}
+
+void XorMatrix::index_bands(std::span<const std::uint32_t> numbers) {
+  const auto band_of = [&](std::uint32_t row) { return numbers[row - first_row_] / kBandRows; };
+  band_starts_.assign(1, first_row_);
+  band_bits_.clear();
+  for (std::uint32_t row = first_row_; row < end_row_ && bands() < kMostBands;) {
+    const std::uint32_t first = row;
+    const std::size_t at = band_bits_.size();
+    band_bits_.resize(at + columns_ + 1);
+    for (; row < std::min(end_row_, first + kBandRows) && band_of(row) == band_of(first); ++row) {
+      for (const std::uint32_t column : columns_of(row))
+        band_bits_[at + column] |= std::uint64_t{1} << (row - first);
+    }
+    band_bits_.pop_back();  // The gaps.
+    band_starts_.push_back(row);
+  }
 }
 
 }  // namespace layercast::inline coding

@@ -23,7 +23,7 @@ void XorBatch::start(RepairRows& rows, std::span<const PacketIn> sources,
 }
 
 DecodeWork XorBatch::add(std::span<const std::uint32_t> lost, const HeardRows& heard) {
-  solve(lost, heard);
+  system_.solve(rows_->xor_matrix(), lost, heard);
   std::span<const std::uint32_t> dense;
   if (system_.shortfall() > 0) {
     dense = heard(0, rows_->xor_matrix().first_row());
@@ -37,22 +37,6 @@ DecodeWork XorBatch::add(std::span<const std::uint32_t> lost, const HeardRows& h
     scratch_ = std::max(scratch_, program.scratch());
   }
   return work;
-}
-
-// With two rows for each unknown, peeling seldom needs more.
-void XorBatch::solve(std::span<const std::uint32_t> lost, const HeardRows& heard) {
-  const XorMatrix& matrix = rows_->xor_matrix();
-  const XorMatrix::Part head = matrix.head();
-  const XorMatrix::Part whole = matrix.whole();
-  if (lost.empty()) return system_.solve(matrix, head, {}, {});
-  if (head.end_row < whole.end_row && head.end_row - matrix.first_row() >= 2 * lost.size()) {
-    const std::span<const std::uint32_t> rows = heard(matrix.first_row(), head.end_row);
-    if (rows.size() >= 2 * lost.size()) {
-      system_.solve(matrix, head, lost, rows);
-      if (system_.shortfall() == 0) return;
-    }
-  }
-  system_.solve(matrix, whole, lost, heard(matrix.first_row(), whole.end_row));
 }
 
 }  // namespace layercast::inline coding

@@ -13,10 +13,6 @@ namespace layercast::inline coding {
 
 class XorBatch {
  public:
-  // The rows from `first` up to `end` that a phone heard, in order. Valid until the next call.
-  using HeardRows =
-      std::function<std::span<const std::uint32_t>(std::uint32_t first, std::uint32_t end)>;
-
   XorBatch(const Kernel& kernel, Scratch allowed)
       : kernel_(kernel), allowed_(allowed), strips_(kernel) {}
 
@@ -42,8 +38,6 @@ class XorBatch {
   }
 
  private:
-  void solve(std::span<const std::uint32_t> lost, const HeardRows& heard);
-
   const Kernel& kernel_;
   Scratch allowed_;
   RepairRows* rows_ = nullptr;

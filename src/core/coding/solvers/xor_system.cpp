@@ -18,19 +18,27 @@ void make_room(auto& memory, std::size_t count) {
 
 }  // namespace
 
-void XorSystem::solve(const XorMatrix& matrix, const XorMatrix::Part& part,
-                      std::span<const std::uint32_t> lost, std::span<const std::uint32_t> heard) {
-  left_ = lost.size();
-  step_count_ = inactive_count_ = struck_count_ = searched_ = 0;
+void XorSystem::solve(const XorMatrix& matrix, std::span<const std::uint32_t> lost,
+                      const HeardRows& heard) {
+  inactive_count_ = 0;
   touched_.clear();
   pivots_.clear();
-  if (left_ == 0) return;
+  make_room(steps_, lost.size() + 1);
+  unknowns_.assign(lost.begin(), lost.end());
+  const std::span<const std::uint32_t> rest = peel_bands(matrix, heard, unknowns_, steps_.data());
+  step_count_ = lost.size() - rest.size();
+  if (!rest.empty()) solve_rest(matrix, rest, heard(matrix.first_row(), matrix.end_row()));
+}
+
+void XorSystem::solve_rest(const XorMatrix& matrix, std::span<const std::uint32_t> lost,
+                           std::span<const std::uint32_t> heard) {
+  left_ = lost.size();
+  struck_count_ = searched_ = 0;
   make_room(is_unknown_, matrix.columns() + 1);
   make_room(ripple_, heard.size() + 1);
-  make_room(steps_, lost.size() + 1);
-  make_room(struck_, matrix.entries() + part.end_row);
-  count_unknowns(part, lost, heard);
-  peel(part);
+  make_room(struck_, matrix.entries() + matrix.end_row());
+  count_unknowns(matrix, lost, heard);
+  peel(matrix);
   if (left_ == 0) return;
 
   const std::size_t early_steps = step_count_;
@@ -38,9 +46,9 @@ void XorSystem::solve(const XorMatrix& matrix, const XorMatrix::Part& part,
   while (const std::optional<std::uint32_t> column = column_to_inactivate(matrix, heard)) {
     inactivate(*column);
     const std::size_t first = struck_count_;
-    struck_count_ += part.copy_column(*column, &struck_[first]);
+    struck_count_ += matrix.copy_column(*column, &struck_[first]);
     strike_from(first);
-    peel(part);
+    peel(matrix);
   }
   for (std::size_t i = 0; left_ > 0; ++i) {  // No row has those that are left.
     if (is_unknown_[lost[i]] != 0) inactivate(lost[i]);
@@ -61,13 +69,12 @@ void XorSystem::solve(const XorMatrix& matrix, const XorMatrix::Part& part,
   if (words_ > 1) finish(words_);
 }
 
-void XorSystem::count_unknowns(const XorMatrix::Part& part, std::span<const std::uint32_t> lost,
+void XorSystem::count_unknowns(const XorMatrix& matrix, std::span<const std::uint32_t> lost,
                                std::span<const std::uint32_t> heard) {
-  const XorMatrix::Part columns = part;
   XorEntry* end = struck_.data();
-  for (const std::uint32_t column : lost) end += columns.copy_column(column, end);
+  for (const std::uint32_t column : lost) end += matrix.copy_column(column, end);
   for (const std::uint32_t column : lost) is_unknown_[column] = 1;
-  sums_.assign(part.end_row, kOutOfPlay);
+  sums_.assign(matrix.end_row(), kOutOfPlay);
   for (const XorEntry entry : std::span(struck_.data(), end)) sums_[entry_row(entry)] += entry;
   std::size_t count = 0;
   for (const std::uint32_t row : heard) {
@@ -78,8 +85,7 @@ void XorSystem::count_unknowns(const XorMatrix::Part& part, std::span<const std:
 }
 
 // In waves: each row of the ripple takes its column, and then those are all struck from the rows.
-void XorSystem::peel(const XorMatrix::Part& part) {
-  const XorMatrix::Part columns = part;
+void XorSystem::peel(const XorMatrix& matrix) {
   XorEntry* const sums = sums_.data();
   std::uint16_t* const is_unknown = is_unknown_.data();
   while (ripple_count_ > 0) {
@@ -95,7 +101,7 @@ void XorSystem::peel(const XorMatrix::Part& part) {
       sums[row] = entry + takes * kOutOfPlay;
       steps[taken] = entry;
       taken += takes;
-      struck += columns.copy_column(column, struck) & -takes;
+      struck += matrix.copy_column(column, struck) & -takes;
     }
     step_count_ += taken;
     left_ -= taken;

@@ -14,7 +14,7 @@
 #include <span>
 #include <vector>
 
-#include "core/coding/rows/xor_matrix.h"
+#include "core/coding/solvers/band_peeling.h"
 
 namespace layercast::inline coding {
 
@@ -27,9 +27,7 @@ class XorSystem {
     std::uint32_t unknown;
   };
 
-  // `heard` are rows of the part, in order.
-  void solve(const XorMatrix& matrix, const XorMatrix::Part& part,
-             std::span<const std::uint32_t> lost, std::span<const std::uint32_t> heard);
+  void solve(const XorMatrix& matrix, std::span<const std::uint32_t> lost, const HeardRows& heard);
 
   // Each step's row has no unknowns but its own column, those of earlier steps, and inactive ones.
   std::span<const XorEntry> steps() const { return {steps_.data(), step_count_}; }
@@ -48,9 +46,11 @@ class XorSystem {
   }
 
  private:
-  void count_unknowns(const XorMatrix::Part& part, std::span<const std::uint32_t> lost,
+  void solve_rest(const XorMatrix& matrix, std::span<const std::uint32_t> lost,
+                  std::span<const std::uint32_t> heard);
+  void count_unknowns(const XorMatrix& matrix, std::span<const std::uint32_t> lost,
                       std::span<const std::uint32_t> heard);
-  void peel(const XorMatrix::Part& part);
+  void peel(const XorMatrix& matrix);
   void strike_from(std::size_t first);
   void inactivate(std::uint32_t column);
   std::optional<std::uint32_t> column_to_inactivate(const XorMatrix& matrix,
@@ -58,6 +58,7 @@ class XorSystem {
   void trace_shares(auto words);
   void eliminate(auto words, std::span<const std::uint32_t> heard);
 
+  std::vector<std::uint32_t> unknowns_;
   std::vector<XorEntry> sums_;             // By row: the sum of its unknowns' entries.
   std::vector<std::uint16_t> is_unknown_;  // By column. All are 0 between systems.
   std::size_t left_ = 0;
