@@ -296,19 +296,30 @@ TEST(Phone, ChoosesTheSameShuffledPacketsIfThoseThatItLostAreMissing) {
   }
 }
 
-// The digest is that of release 0.5.0's outcomes, which hang on the very packets that phones used.
-TEST(Phone, SuffersTheSameCorruptionInRoundsAsWhenTheyWereStored) {
+// These outcomes hang on the very packets that phones use, and stored runs must replay alike.
+std::uint64_t digest_under_corruption(std::uint32_t version,
+                                      std::initializer_list<LayerWish> layers) {
   Bytes causes;
-  for (const LayerCode code : {LayerCode{.weight = 7, .globals = 6},
-                               {.weight = 4, .globals = 12},
-                               {.copies = 2, .weight = 9, .globals = 3}}) {
-    Stage stage(MadeUpSegment({{6000, 150, code}}, 100).in_version(3));
+  for (const LayerWish& layer : layers) {
+    Stage stage(MadeUpSegment({layer}, 100).in_version(version));
     stage.channel = {IndependentLoss{{0.3, 0.6}}, 0.012};
     std::vector<Outcome> outcomes(1000);
     stage.tune().play_all({0, outcomes.size()}, outcomes);
     for (const Outcome& outcome : outcomes) causes.push_back(static_cast<int>(outcome.cause));
   }
-  EXPECT_EQ(checksum(causes).low, 17355283763582948610U);
+  return checksum(causes).low;
+}
+
+TEST(Phone, ChoosesThePacketsFromRoundsThatRelease050Did) {
+  EXPECT_EQ(digest_under_corruption(3, {{6000, 150, {.weight = 7, .globals = 6}},
+                                        {6000, 150, {.weight = 4, .globals = 12}},
+                                        {6000, 150, {.copies = 2, .weight = 9, .globals = 3}}}),
+            17355283763582948610U);
+}
+
+TEST(Phone, ChoosesTheSameShuffledPacketsInEveryBuild) {
+  EXPECT_EQ(digest_under_corruption(4, {{6000, 150, kAnyShuffled}, {15'000, 380, kAnyShuffled}}),
+            8892763034175296286U);
 }
 
 TEST(Phone, BlamesTheFeedOnlyWhereMissingSlotsLeftItShort) {

@@ -8,7 +8,7 @@ namespace {
 // A wide strip spreads the cost of reading a program, and a narrow one stays in the cache.
 StripShape shape_for(std::size_t sources, Scratch allowed) {
   if (allowed == Scratch::kLean) return {};
-  return {sources <= 48 ? 8U : sources <= 110 ? 4U : 2U};
+  return {sources <= 60 ? 8U : sources <= 110 ? 4U : 2U};
 }
 
 }  // namespace
