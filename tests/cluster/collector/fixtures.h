@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -14,6 +15,7 @@
 #include "cluster/collector/mirror.h"
 #include "cluster/collector/reporter.h"
 #include "cluster/collector/salvage.h"
+#include "results/evidence/gaps.h"
 #include "results/storage/run_directory.h"
 #include "support/test_clock.h"
 #include "support/test_cluster.h"
@@ -41,12 +43,14 @@ inline std::uint64_t count(const Holdings& holdings) {
 }
 
 inline std::vector<Incarnation> records_in(const Path& file) {
-  std::vector<Incarnation> records;
   const ReportStore store(file, ReportStore::Access::kReadOnly);
-  for (const Report& report : store.of_segment(kRun, kIncarnationRecord)) {
-    records.push_back(std::get<Incarnation>(unseal(report)));
+  std::multimap<std::uint32_t, Incarnation> in_order;
+  for (const Incarnation& record : incarnations_in(store, kRun)) {
+    in_order.emplace(record.first_segment, record);
   }
-  std::ranges::sort(records, {}, &Incarnation::first_segment);
+  std::vector<Incarnation> records;
+  records.reserve(in_order.size());
+  for (const auto& [first_segment, record] : in_order) records.push_back(record);
   return records;
 }
 

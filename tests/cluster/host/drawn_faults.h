@@ -33,6 +33,9 @@ class Excuses : public testing::Test {
     return least + kStep * random.below((most - least) / kStep + 1);
   }
 
+  // How long before its air time a slot leaves.
+  Duration ahead() const { return FeedSchedule(scenario).ahead(); }
+
   // All of them as often as only some.
   std::uint32_t some() { return one_of<std::uint32_t>({kAll, 1 + random.below(7)}); }
 

@@ -134,7 +134,7 @@ TEST_F(Excuses, AFeedThatHasRecoveredLeavesNoDoubtAboutALaterKill) {
     const History history(scenario, hosts,
                           {failure, kill_at(fed + between(500ms, 2s), between(kStep, 2s))});
     for (const auto& [place, outcome] : history.outcomes) {
-      if (scenario.start_of(place.second) - kLead <= mended) continue;
+      if (scenario.start_of(place.second) - ahead() <= mended) continue;
       ASSERT_TRUE(outcome &&
                   (outcome->absent != Absence::kPresent || outcome->cause == Cause::kNone))
           << "trial " << trial << ", segment " << place.second << ": " << history.describe();

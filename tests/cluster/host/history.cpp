@@ -29,7 +29,7 @@ History::History(const Scenario& scenario, std::uint32_t hosts, std::vector<Brea
     : settings_(settings_of(scenario, hosts)),
       outages_(std::move(outages)),
       linger_(linger),
-      time_(-kLead - 500ms),
+      time_(schedule_.send_time(0) - 500ms),
       hosts_(hosts) {
   for (std::uint32_t tower = 0; tower < kTowerWriters; ++tower) {
     collect(Incarnation{kRun, kFirstTowerWriter + tower, 1});

@@ -47,7 +47,7 @@ class Losses : public Excuses {
   bool was_away(const History& history, HostSegment place) const {
     const auto [host, segment] = place;
     return history.was_away(
-        host, scenario.start_of(segment) - kLead - kStep,
+        host, scenario.start_of(segment) - ahead() - kStep,
         turn_of(scenario, segment).to + kSealDelay + kSpoolPatience + 2 * kStep);
   }
 
@@ -71,7 +71,7 @@ TEST_F(Losses, LeaveNothingUnreportedAndDoubtOnlyNearTheirStart) {
       absences += is_gone(outcome) ? 1 : 0;
       if (!outcome || is_sure_miss(outcome)) return false;
       return outcome->cause != Cause::kInDoubt ||
-             scenario.start_of(place.second) < loss.from + kLead + linger + 500ms;
+             scenario.start_of(place.second) < loss.from + ahead() + linger + 500ms;
     }));
   }
   EXPECT_GT(absences, 1000);
