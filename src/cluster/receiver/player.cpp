@@ -21,6 +21,7 @@ Player::Player(const RunSettings& settings, const PhoneShare& share, RingReader&
 
 // With a process for each phone, memory runs out long before time does.
 void Player::free_scratch() {
+  phones_.reset();  // Or both would be there at once.
   phones_ = std::make_unique<Phones>(scenario_, chosen_kernel(),
                                      share_.phones() == 1 ? Scratch::kLean : Scratch::kAmple);
   tuned_to_.reset();
