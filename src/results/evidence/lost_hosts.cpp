@@ -137,15 +137,22 @@ class Inquest {
     explain({next, frames_in(last_link)}, end.id, own, silence);
   }
 
-  // Unless the host was unseen just before, another process may have run in between.
+  // If the host was seen just before the earliest time of this start, another process ran.
   void note_successor(const Incarnation& start, std::span<const Incarnation> own,
                       Silence& silence) {
     silence.is_final = true;
-    const std::uint64_t end = silence.segments.end;
-    const std::uint64_t reach = frames_in(kLongestStart + times_.block_end(0)) + 1;
-    const std::uint64_t first =
-        std::max<std::uint64_t>(end - std::min(end, reach), *silence.lost_from + 1);
-    if (is_unseen_in(first - 1, start.host, silence)) explain({first, end}, start.id, own, silence);
+    const std::uint32_t end = silence.segments.end;
+    const Duration earliest = times_.frame_start(end - 1) - kLongestStart;
+    std::uint32_t first = end;
+    while (first > *silence.lost_from + 1 && times_.block_end(first - 1) >= earliest) --first;
+    if (!is_unseen_in(first - 1, start.host, silence)) return;
+    // A relay tells of the time until the block ends, and a roll only until it opens.
+    for (std::uint32_t segment = first; segment < end; ++segment) {
+      if (times_.frame_start(segment + 1) - settings_.head_start() >= earliest) break;
+      if (!silence.explained.contains(segment) && seen_in(segment).roll.heard.contains(start.host))
+        return;
+    }
+    explain({first, end}, start.id, own, silence);
   }
 
   static void explain(Range segments, IncarnationId by, std::span<const Incarnation> own,

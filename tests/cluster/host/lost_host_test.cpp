@@ -65,8 +65,10 @@ class Losses : public Excuses {
 TEST_F(Losses, LeaveNothingUnreportedAndDoubtOnlyNearTheirStart) {
   for (int trial = 0; trial < 200; ++trial) {
     draw_long_run();
-    const Breakdown loss{kMachineStays, victims(), between(-2s, 30s),
-                         one_of<Duration>({kForGood, between(12s, 16s)})};
+    // One that is replaced must have left time for a proof.
+    const auto loss =
+        one_of<Breakdown>({{kMachineStays, victims(), between(-2s, 30s), kForGood},
+                           {kMachineStays, victims(), between(-2s, 18s), between(12s, 16s)}});
     ASSERT_TRUE(everywhere(history_of({loss}), [&](HostSegment place, auto outcome) {
       absences += is_gone(outcome) ? 1 : 0;
       if (!outcome || is_sure_miss(outcome)) return false;
@@ -94,13 +96,13 @@ TEST_F(Losses, WithNoticeLeaveNoDoubtHoweverSoonTheHostIsReplaced) {
 TEST_F(Losses, AmongAnyOtherFaultsExcuseOnlyTimeAway) {
   for (int trial = 0; trial < 300; ++trial) {
     draw_long_run();
-    std::vector<Breakdown> faults{
-        loss_of(victims(), between(0s, 10s), one_of<Duration>({kForGood, between(kStep, 14s)}))};
+    std::vector<Breakdown> faults{loss_of(victims(), between(0s, 10s), between(kStep, 14s))};
     for (std::uint32_t more = 1 + random.below(4); more > 0; --more) {
       const Breakdown again = loss_of(victims(), between(0s, 20s), between(kStep, 9s));
       add_near_another(faults,
                        one_of<Breakdown>({back_end_fault(), own_fault(), witness_fault(), again}));
     }
+    if (random.below(2) > 0) faults[0].length = kForGood;
     const History history = history_of(faults);
     ASSERT_TRUE(everywhere(history, [&](HostSegment place, auto outcome) {
       absences += is_gone(outcome) ? 1 : 0;
@@ -212,6 +214,7 @@ TEST_F(Losses, NorOfAHostThatIsFedOrWhoseSupervisorIsHeard) {
 TEST_F(Losses, ByAHostsOwnFaultAreFailures) {
   for (int trial = 0; trial < 100; ++trial) {
     draw_long_run();
+    linger = 0s;  // Its kernel closes the links.
     const Duration at = between(0s, 26s);
     const History history = history_of({{kHostLives | kNoCrash, 1, at, kForGood},
                                         {kNoSupervisor, 1, at, one_of<Duration>({1s, kForGood})}});
