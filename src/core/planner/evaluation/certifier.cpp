@@ -140,9 +140,11 @@ class FailureSum {
       std::swap(open_[left - 1], open_[random_.below(left)]);
       open_[left - 1].picks.clear();
     }
-    std::size_t turn = 0;
-    for (const Pick& pick : cases_.picks(rounds * phones + further_picks, random_.next()))
-      open_[turn++ % phones].picks.push_back({pick.index, pick.weight * phones});
+    const std::vector<Pick> picks = cases_.picks(rounds * phones + further_picks, random_.next());
+    for (std::size_t phone = 0; phone < phones; ++phone) {
+      for (std::size_t at = phone; at < picks.size(); at += phones)
+        open_[phone].picks.push_back({picks[at].index, picks[at].weight * phones});
+    }
     for_each_phone([&](OpenPhone& part, std::uint64_t key) {
       part.sampled = part.its.draw(part.picks, rounds, key).estimate();
     });

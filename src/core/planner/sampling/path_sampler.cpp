@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <utility>
 
 #include "core/base/portable_math.h"
 
@@ -12,6 +13,9 @@ namespace {
 // How far each word's tilt goes, as a share of ln(1 / rarity). The first is the truth itself, which
 // keeps every weight below 8.
 constexpr Tilts kReaches{0, 0.2, 0.3, 0.45, 0.55, 0.65, 0.8, 1};
+
+// Neighbours share their exponentials.
+constexpr std::size_t kWeightsAtOnce = 32;
 
 // Where modes have traces of their own, they have no chain in common to lean.
 bool has_mode_traces(const LossModel& model) {
@@ -97,20 +101,22 @@ void PathSampler::lean(const PhoneChannel& channel, const UsedSlots& slots, doub
     std::ranges::transform(log_moments_, chains[part].fill(tilts_, *tables[part]),
                            log_moments_.begin(), std::plus());
   }
-  weights_.assign(chains.size() * slots.size() + 1, -1);
+  weights_.assign(chains.size() * slots.size() + kWeightsAtOnce, -1);
 }
 
 // The truth's chance of the path over the mixture's (Veach's balance heuristic).
 float PathSampler::weight_for(std::int32_t lost) {
-  float& weight = weights_[lost];
-  if (weight < 0) {
-    double likelihood = 0;
-    for (std::size_t word = 0; word < kLaneWords; ++word) {
-      likelihood += portable_exp(tilts_[word] * lost - log_moments_[word]) / kLaneWords;
-    }
-    weight = static_cast<float>(1 / likelihood);
+  if (weights_[lost] >= 0) return weights_[lost];
+  const std::size_t first = lost / kWeightsAtOnce * kWeightsAtOnce;
+  std::array<double, kWeightsAtOnce> likelihoods{};
+  for (std::size_t word = 0; word < kLaneWords; ++word) {
+    const double for_each_loss = portable_exp(tilts_[word]);
+    double its = portable_exp(tilts_[word] * static_cast<double>(first) - log_moments_[word]);
+    for (double& likelihood : likelihoods) likelihood += std::exchange(its, its * for_each_loss);
   }
-  return weight;
+  for (std::size_t at = 0; at < kWeightsAtOnce; ++at)
+    weights_[first + at] = static_cast<float>(kLaneWords / likelihoods[at]);
+  return weights_[lost];
 }
 
 void PathSampler::draw(std::uint64_t key, std::uint64_t trace_key, double later_ms,
