@@ -27,6 +27,8 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [Columns of times](clocks-in-tables.md) | Telling an outage from a way of writing the time |
 | [Tables](tables.md) | Reading only what the user named, and the recipes for recording a trace |
 | [Replay by time](replay-by-time.md) | One rule for missing rows, in place of a guess for each kind of clock |
+| [Planning by the law](planning-by-the-law.md) | The shuffled code at the smallest budget, its sturdy grade, and phones that share a draw |
+| [One estimator](one-estimator.md) | One certificate for runs of any sizes, and what stayed apart |
 | [Prices](planner-prices.md) | Planning a whole match with one cost, one profile and one certificate |
 | [The worst phone](worst-phone.md) | Which phases and offsets a bound holds for, and what its 99.9% covers |
 | [Planner](planner-rewrite.md) | One evaluator, one certifier and one search, for spreads and modes too |
