@@ -60,14 +60,24 @@ double worst_offset(const TraceLoop& loop, double frame_ms,
   };
   std::vector<Cell> cells(frame / width + 1);
   double highest = 0;
+  // Divisions would take most of the time, so there are none within a frame.
+  const int width_bits = std::countr_zero(width);
+  TracePlace pass_start = 0;
+  TracePlace frame_start = 0;
+  TracePlace frame_end = 0;
   for (auto [begin, end, failure] : failing) {
     while (begin < end) {
-      const TracePlace along = begin % pass % frame;
+      if (begin < frame_start || begin >= frame_end) {
+        pass_start = begin - begin % pass;
+        frame_start = begin - begin % pass % frame;
+        frame_end = std::min(frame_start + frame, pass_start + pass);
+      }
+      const TracePlace index = (begin - frame_start) >> width_bits;
       const TracePlace length =
-          std::min({end - begin, width - along % width, frame - along, pass - begin % pass});
-      Cell& cell = cells[along / width];
-      if (cell.frame / pass != begin / pass) cell.sum = 0;
-      if (std::exchange(cell.frame, begin - along) != begin - along) cell.in_frame = 0;
+          std::min({end, frame_start + (index + 1) * width, frame_end}) - begin;
+      Cell& cell = cells[index];
+      if (cell.frame < pass_start || cell.frame >= pass_start + pass) cell.sum = 0;
+      if (std::exchange(cell.frame, frame_start) != frame_start) cell.in_frame = 0;
       if (length > kTraceRounding && failure > cell.in_frame) {
         cell.sum += failure - std::exchange(cell.in_frame, failure);
         highest = std::max(highest, cell.sum);
