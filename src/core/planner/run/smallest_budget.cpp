@@ -156,6 +156,22 @@ SmallestBudget search_from(const Problem& problem, const SlotOrder& order,
   return certified_budget(alone.policy.for_all(), alone.policy.budget, request);
 }
 
+// With fewer, some promise would fail in this mode however the losses fall (Markov's inequality).
+double fewest_conceivable(const Problem& problem, std::uint8_t mode) {
+  std::vector<double> rates(problem.layers());
+  for (const Promise& promise : problem.promises()) {
+    double heard = kLeastChance;
+    for (const auto& [phone, weight] : promise.phones)
+      heard += weight * (1 - mean_loss(in_mode(*phone.loss, mode), phone.placement));
+    for (std::size_t layer = promise.first; layer < promise.end; ++layer)
+      rates[layer] = std::max(rates[layer], problem.scenario().promise / heard);
+  }
+  double slots = 0;
+  for (std::size_t layer = 0; layer < rates.size(); ++layer)
+    slots += rates[layer] * problem.source_packets(problem.mean_sizes(), layer, mode);
+  return slots;
+}
+
 // The longest spread needs least, but where its slots fall in step with the losses.
 std::vector<SlotOrder> orders_to_try(const Problem& problem, const FixedSpread& fixed) {
   const SlotOrder widest{{widest_spread_ms(problem, fixed), fixed.edge_percent.value_or(0)},
@@ -218,7 +234,8 @@ SmallestBudget certified_budget(const Policy& policy, std::uint32_t least,
     const auto is_enough = [&](std::uint32_t budget) {
       if (is_beaten) return false;
       if (request.tell) request.tell(budget);
-      std::optional<CertifiedRun> run = certified(policy.at_budget(budget), Effort::kUsual);
+      // The covers begin at the prices with which the neediest passed.
+      const auto run = certified(policy.at_budget(budget), Effort::kUsual, policy.uses_covers());
       if (run) found = {run->policy(), run};
       is_beaten = !run && budget >= request.most;
       return run.has_value();
@@ -274,13 +291,22 @@ std::uint32_t widest_spread_ms(const Problem& problem, const FixedSpread& fixed)
 
 std::vector<std::uint8_t> plausible_modes(const Problem& problem, const SlotOrder& order,
                                           std::uint32_t rival) {
-  std::vector<std::uint32_t> guesses(problem.scenario().modes.size());
+  std::vector<double> guesses;
+  while (guesses.size() < problem.scenario().modes.size())
+    guesses.push_back(fewest_conceivable(problem, guesses.size()));
+  if (guesses.empty()) return {};
+  // The tables of a mode that is hardly heard take longest, and need not be made.
+  const auto by_tables = [&](std::size_t mode) {
+    return first_policy(problem.under({.mode = mode}), order).budget;
+  };
+  if (rival == ~0U) rival = by_tables(std::ranges::min_element(guesses) - guesses.begin());
   in_parallel(guesses.size(), threads_for(order.budget), [&](std::size_t mode) {
-    guesses[mode] = first_policy(problem.under({.mode = mode}), order).budget;
+    if (may_match(guesses[mode], rival)) guesses[mode] = by_tables(mode);
   });
+  const double least = std::min<double>(std::ranges::min(guesses), rival);
   std::vector<std::uint8_t> modes;
   for (std::size_t mode = 0; mode < guesses.size(); ++mode) {
-    if (may_match(guesses[mode], std::min(std::ranges::min(guesses), rival))) modes.push_back(mode);
+    if (may_match(guesses[mode], least)) modes.push_back(mode);
   }
   return modes;
 }
