@@ -80,7 +80,7 @@ double largest_factor(const Policy& policy, std::uint32_t budget, double least, 
 
 Comparison one_stream(const Contest& contest) {
   constexpr double kLeastShare = 1e-3;
-  constexpr std::int64_t kSteps = 256;
+  constexpr std::int64_t kSteps = 512;
   const std::uint32_t top =
       std::ranges::max(contest.scenario.groups, {}, &Group::target_layer).target_layer;
   const auto stream_of = [&](std::size_t layers, double share) {
@@ -105,12 +105,17 @@ Comparison one_stream(const Contest& contest) {
   const auto policy_for = [&](const Problem& sent) {
     return smallest.policy.for_problem(sent).at_budget(contest.scenario.budget);
   };
-  const auto cut_by = [&](std::int64_t steps) { return cut_to(hoped * (kSteps - steps) / kSteps); };
+  // They may also be too cautious, so the steps begin at twice their share.
+  const auto cut_by = [&](std::int64_t steps) {
+    return cut_to(std::min(2 * hoped * (kSteps - steps) / kSteps, 1.0));
+  };
   const auto fits = [&](std::int64_t steps) {
     return certified(policy_for(Problem(cut_by(steps))), Effort::kUsual).has_value();
   };
-  const Scenario largest =
-      cut_by(hoped > kLeastShare ? first_enough(0, 0, kSteps - 1, fits).value_or(kSteps) : kSteps);
+  const Scenario largest = cut_by(
+      hoped > kLeastShare
+          ? first_enough(kSteps / 2, hoped < 1 ? 0 : kSteps / 2, kSteps - 1, fits).value_or(kSteps)
+          : kSteps);
   const Problem sent(largest);
   const std::optional<CertifiedRun> found = certified(policy_for(sent), Effort::kUsual);
   Comparison row = contest.row("one-stream", promised.min_slots(),

@@ -16,7 +16,8 @@ TEST(Comparison, LayersNeedLessThanSimulcastAndCarryMoreThanOneStream) {
   EXPECT_GT(*rows[2].min_budget, 2500);
   EXPECT_NEAR(*rows[3].min_budget, 2206, 15);
   EXPECT_LT(*rows[4].min_budget, *rows[0].min_budget);
-  EXPECT_LT(rows[4].worst_success, 0.99);
+  // Its worst phone fails twice as often as `plan_for` allows.
+  EXPECT_NEAR(*rows[4].worst_success, 0.99, 0.0005);
 }
 
 Scenario near_and_far(std::uint32_t budget) {
