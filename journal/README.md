@@ -12,7 +12,8 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [Groups](code-groups.md) | Cheap rows at the smallest budget: groups or graded XOR, and how the planner picks them |
 | [XOR rows](xor-rows.md) | Decoding by short programs over strips, with every row a checkpoint |
 | [The order of XOR rows](xor-order.md) | Mixing sources with rows, rounds that take turns, and how the planner judges them |
-| [The shuffled code](shuffled-code.md) | Sparse rows whose odds depend only on a count: the prototype, and the traps of its proof |
+| [The shuffled code](shuffled-code.md) | Sparse rows whose odds depend only on a count: the prototype, the proof and its traps |
+| [Its decoder](shuffled-decoder.md) | A complete solver, what tuning gained and did not, and the roofline |
 | [Cohorts](cohorts.md) | Spreading the phones' work over the segment: the prototype |
 | [Decoder](decoder.md) | Peeling, inactivation or elimination, and the model of their cost |
 | [Channel](channel.md) | How a phone's losses are drawn |

@@ -1,0 +1,65 @@
+# Decoding the shuffled code
+
+[The code](shuffled-code.md) has a page of its own. Times are microseconds for a phone and segment. *Zen 3* is an AMD EPYC without GFNI, in a virtual machine with nothing else on it. *Zen 5* has GFNI, and was busy with other work.
+
+## The problem
+
+The prototype's solver stopped at 112 inactive unknowns and 1,500 columns, and the law holds only for one that succeeds whenever the rank is full. The solver of [rounds](xor-rows.md) was complete, but
+needed each source to be in one row of each round. A shuffled row is also heavier than those were: a phone of the tight cell does 1,440 multiply-adds where it did 850.
+
+## The decoder
+
+1. **Bands.** A column is one word for each 64 rows. Two more words tell which rows have exactly one unknown. Most phones that have rows to spare need no more.
+2. **Counts.** For what is left, each row sums its unknowns' entries, so that a sum of one names its column. Columns are copied into one flat list, 12 entries at a time, and the loops run over that. Its time is linear in the layer.
+3. **Shares.** Going down that list again finds the inactive unknowns in each packet. Elimination works on those bits in place, so a pivot's remainder takes over its unknown's bit.
+4. **Dense rows** find the unknowns that stay free. The shares are then added once, where the earlier decoder went over the packets twice.
+
+The program of sums, the strips and the hash are as before. Source packets now lie in order, and a repair packet is copied only if a phone of the batch uses it.
+
+Which K packets a phone uses shows in its outcome under `corrupt`. So the choice may depend on nothing but the packets that it heard: bands go by the rows' numbers, and no rule looks at a row that was lost. A test pins the
+choice, and another solver needs another coding version. For the same reason stored rounds could not simply go to the general decoder. `round_choice` names the rows that 0.5.0 took, and 3,000 outcomes with flipped bits agree with that release.
+
+## Timing
+
+Plain runs on Zen 3 differed by up to 70%. So rivals ran at the same time on one core, and each batch counted with the least CPU time of 12 passes. Equal programs then agreed within 2%. A first try at that used the wall clock, and
+timed the rivals' turns too. The works are `phone_bench --shuffled` with these packets:
+
+| Work | Packets | Multiply-adds | By the cost model |
+|---|---|---|---|
+| Kestrel Arena | 187, 257, 242, 342 | 1,086 | 1,042 |
+| Tight cell | 88, 155, 187, 300 | 1,380 | 1,339 |
+| Measured venue | 110, 188, 0 | 131 | 128 |
+| Football | 375, 515, 485, 680 | 583 | 567 |
+| Roomy: Kestrel Arena in 2,500 slots | 455, 625, 590, 830 | 531 | 515 |
+| Large: the same at four times the bitrate | 748, 1,028, 968, 1,368 | 4,830 | 4,613 |
+| Tight cell, 200 bytes | 435, 765, 920, 1,476 | 8,315 | 7,953 |
+| Tight cell, 1,400 bytes | 64, 112, 135, 215 | 1,027 | 987 |
+
+## Options
+
+Zen 3, as medians of three. Compare a row with the first of its block. Bold ones were kept.
+
+| Option | Kestrel | Tight | Venue | Football | Roomy | Large | 200 | 1,400 |
+|---|---|---|---|---|---|---|---|---|
+| The next phone adds while one hashes ([patch](shuffled-decoder-overlap.patch)) | 26.6 | 28.2 | 5.0 | 22.6 | 24.8 | 128 | 59.6 | 28.9 |
+| **One after the other** | 26.5 | 28.2 | 5.1 | 22.8 | 25.2 | 127 | 59.2 | 29.3 |
+| Strips of 256 bytes in all layers | 27.5 | 29.2 | 5.0 | 23.4 | 26.2 | 142 | 66.5 | 29.6 |
+| Strips of 64 bytes above 180 packets, and 128 below | 27.2 | 28.5 | 5.1 | 22.7 | 24.9 | 123 | 58.7 | 29.6 |
+| **Fetching 16 packets ahead while copying** | 26.5 | 28.2 | 5.0 | 22.4 | 24.3 | 127 | 59.9 | 29.1 |
+| A fifth less weight, and P to match | 25.5 | 28.1 | 4.8 | 22.4 | 24.0 | 134 | 57.2 | 29.2 |
+| | | | | | | | | |
+| Counts alone, on the first rows if those are enough | 26.5 | 28.1 | 5.0 | 22.7 | 24.8 | 127 | 60.9 | 28.9 |
+| Inactivate the unknown that frees most rows ([patch](shuffled-decoder-trials.patch), as for the next four) | 26.6 | 28.5 | 5.0 | 22.7 | 25.2 | 127 | 61.3 | 29.0 |
+| A row's terms in the order of their places | 26.6 | 28.2 | 5.0 | 22.8 | 25.3 | 126 | 60.5 | 28.9 |
+| A shift for the hash's shuffle | 26.5 | 28.0 | 5.0 | 22.7 | 24.8 | 127 | 60.4 | 28.6 |
+| Two sums in each block of the hash | 26.6 | 28.1 | 5.0 | 22.7 | 25.1 | 128 | 60.7 | 28.7 |
+| One list for all the lines of a strip | 26.9 | 28.9 | 5.1 | 23.0 | 25.7 | 128 | 61.9 | 29.4 |
+| | | | | | | | | |
+| Counts alone, with 512 bytes up to 60 packets | 26.5 | 28.1 | 5.0 | 22.4 | 24.7 | 125 | 59.3 | 28.4 |
+| **Bands first** | 25.4 | 27.8 | 4.6 | 19.6 | 21.5 | 119 | 57.7 | 28.2 |
+
+- **The checksum stays that of version 3.** a9fce7b hashes 128 bytes of a packet together, to overlap hashing with adding. But that fixes the strips' width, and the overlap can be had without it. We expected 8% from the overlap, and got nothing on Zen 3.
+- We expected most from lighter rows, before asking whether the bound allows them. They leave more sources in no row, and each of those costs a dense row. So the rule stays.
+- A block of the hash now starts from zero, and need not wait for the last one's scrambling (d2e9067). On Zen 3 that was level: 26.3 for 26.2.
+- It does not matter when bands give up: at one gain for 4, 12 or 40 unknowns left they were within 1%.
+- A batch of 16 phones costs 1 to 3% more than one of 64, and one of 4 costs 11 to 23% more. A phone alone costs 37 to 57% more.
