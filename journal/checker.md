@@ -275,3 +275,23 @@ no longer tries a cluster on an overloaded machine by accident.
 An independent check accepted the change, with three reservations. Neither run was on a quiet machine, so they do not show that three is the right number.
 We did not run 0.4.0 under the same load. And in one overloaded trial of `brief_cuts_and_pauses`, a host was `cut_off` for a segment after a cut of only 1.18 s.
 The load may have stretched the real silence past 1.5 s, but overload must never count as absence. [J100](bugs/J100-overload-lengthens-a-cut.md) has its cause and its fix.
+
+## Cohorts
+
+The ring used to enforce the margin, so one rule covered it: no slot before its air time. [Cohorts](cohorts.md) see a block early, and
+keep their own time. The judge must then show from outside that they do.
+
+| Option | |
+|---|---|
+| Read each result's latency | That is the receiver's own word, and the table cannot even hold a value above the margin. |
+| Have receivers publish each cohort's start, and add those up against `/proc` | The same word again. It also leaves a second try unseen. |
+| **Stop a receiver among its phones for the margin and 2 ms, and count the losses in the export** | Chosen. It catches more time, a second try, and work outside the clock. |
+
+A stop between two cohorts rightly costs nothing. The rule allows a tenth of them that, with Chernoff's bound for chance. In the first trial all 40
+stops cost a cohort.
+
+Three old checks would have gone slack unnoticed, since a small crowd does not feel a block that is most of a second late:
+
+- A look four times a second saw any early slot, because slots were always coming. A block that is 100 ms early shows to two looks in five. The lab now also looks 5 ms before each opening.
+- A deadline of 200 ms gives the feed a head start of 800 ms. So the schedules with no slack count a block that is late for its opening as lacking slots.
+- A host that waits for the lower bound on run time no longer loses an outcome. The lab looks for the block 150 ms after its opening.

@@ -104,3 +104,13 @@ and a spread of 950 ms. Each row is one run of 7 segments, on two cores of a vir
 | 2 × 1 | 6,300 | Yes | None | 984 |
 
 Sizing remains an estimate. Only a rehearsal of the nodes themselves could measure them on another machine, and it would take seconds before every run.
+
+## With cohorts
+
+[Cohorts](cohorts.md) have a whole frame in which to take turns. So the trial of looks, the processor demand and the second sizing of an advised crowd are gone, and
+the phones need the plain sum of their work. The hosts count by their means. The margin is left in two refusals that no smaller crowd cures:
+one phone that outlasts it, and hosts whose beat could fill half of it. The second refuses about the layouts that counting hosts three times did.
+
+Four receivers to a core let the kernel even out late work. Now they would only hold up each other's cohorts, so the default is one. It is rounded up, since
+three cores with two hosts would otherwise carry two cores' crowd. One core in 16 has no receiver, as a place for the other nodes' bursts. That share is reasoned, and
+was not measured against none.

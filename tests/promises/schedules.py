@@ -352,6 +352,7 @@ SCHEDULES = {
     "towers_pause_past_the_lead": Schedule(
         6,
         on(TOWERS, Kind.PAUSE, 0.9, 3.2),
+        must_see=[OFF_AIR_NOTICES],
         must_not_see=["outcomes changed: feed", *ABSENCES],
         verdict=None,
         options=LATE_SPREAD,
