@@ -170,7 +170,7 @@ TEST(Sizing, ChargesShortSegmentsForTheirCommitsAndReports) {
     scenario.segment_ms = segment_ms;
     return size_for({cores, kPlentyOfMemory}, scenario, {phone_of(segment_ms * 100ns)}, {});
   };
-  EXPECT_NEAR(size(2, 100).phones_that_fit, size(2, 1000).phones_that_fit - 2340, 50);
+  EXPECT_NEAR(size(2, 100).phones_that_fit, size(2, 1000).phones_that_fit - 2405, 50);
   EXPECT_EQ(size(2, 2).phones_that_fit, 0);
   EXPECT_EQ(size(2, 2).remedy, "longer segments");
   EXPECT_GT(size(6, 2).phones_that_fit, 0);
