@@ -170,10 +170,23 @@ TEST_F(Losses, NorTheTimeInWhichASuccessorCannotReport) {
   EXPECT_GT(absences, 300);
 }
 
+TEST_F(Losses, NorThatOfOneWhichIsItselfReplacedUnderALongSpread) {
+  scenario = {.segments = 14, .budget = 40};
+  scenario.segment_ms = 2000;
+  scenario.deadline_ms = 8000;
+  scenario.spread_ms = 7000;
+  hosts = 3;
+  for (Duration search = 5s; search < 9s; search += 2 * kStep) {
+    ASSERT_TRUE(is_gone_only_if_away_and_unfed(
+        {loss_of(1, 0s, 12s), {kFeed, 1, 12s, search}, {kMachineStays, 1, 12s + search, kStep}}));
+  }
+  EXPECT_GT(absences, 100);
+}
+
 TEST_F(Losses, NorABlockThatTheFeedHadLostOrLostForAll) {
   for (int trial = 0; trial < 150; ++trial) {
     draw_long_run();
-    Breakdown failure = back_end_fault();
+    auto failure = one_of<Breakdown>({back_end_fault(), {kFeed, 1, between(0s, 2s), 8s}});
     failure.from += 10s;
     const Breakdown loss = loss_of(1, one_of<Duration>({0s, failure.from + between(2s, 8s)}));
     const History before = history_of({failure});

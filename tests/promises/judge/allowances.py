@@ -266,6 +266,10 @@ class Allowances:
             throughout = self._timeline.air_time(segment), self._timeline.deadline(segment)
             if not kill.spares_the_node and self._timeline.lasted(kill, throughout):
                 self._grant(kill, range(segment, segment + 1), Excuse.DEAD)
+        # A process that never finds the feed never learns the run, and has nothing to report.
+        unfed = self._links.unfed[index_of(kill.node)]
+        if not kill.spares_the_node and any(a < kill.end and math.isinf(b) for a, b in unfed):
+            self._grant(kill, range(first, self._timeline.settings.segments), Excuse.UNREPORTED)
         lost_disk = kill.kind in DISK_LOSSES
         since = self._hindered_since(kill, _keeping_reports_back(kill))
         if lost_disk or since < kill.start:
