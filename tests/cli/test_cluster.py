@@ -73,7 +73,7 @@ class Pool:
             printed = status.communicate()[0]
         return status.returncode, json.loads(printed)
 
-    def await_status(self, wanted: Callable[[Any], bool]) -> Any:
+    def await_status(self, wanted: Callable[[Any], Any]) -> Any:
         limit = time.monotonic() + 60
         while not wanted(status := self.status()[1]):
             assert time.monotonic() < limit, status

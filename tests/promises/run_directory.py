@@ -66,7 +66,7 @@ class Settings:
 
     def hosts_of(self, phones: NDArray[np.int64]) -> NDArray[np.int64]:
         takers = np.repeat(np.arange(self.hosts), self._cards or 1)
-        return takers[phones % len(takers)]
+        return np.asarray(takers[phones % len(takers)], np.int64)
 
     def phones_of(self, host: int, receiver: int | None = None) -> slice | NDArray[np.int64]:
         """Phones are dealt like cards over the hosts, and a host's over its receivers."""
