@@ -130,7 +130,7 @@ class HeadroomSearch {
       : scenario_(scenario), group_(group), keeps_(keeps) {}
 
   void find_loss(Headroom& room) const {
-    constexpr double kLowLoss = 0.02;
+    constexpr double kUsualLoss = 0.25;
     if (std::holds_alternative<TraceReplay>(group_.loss.process)) return;
     const auto* chain = std::get_if<GilbertElliott>(&group_.loss.process);
     const double least = chain != nullptr ? chain->loss_good : 0;
@@ -141,9 +141,8 @@ class HeadroomSearch {
       ends_with_the_model = !changed;
       return false;
     };
-    const double now = std::max(mean_loss({group_.loss.process}, group_.coverage), kLowLoss);
     std::optional<double> found =
-        edge_near(now, std::max(kSmallChance, least), 1, halvings(), keeps);
+        edge_near(kUsualLoss, std::max(kSmallChance, least), 1, halvings(), keeps);
     if (!found && keeps(least)) found = least;
     if (ends_with_the_model || found == 1) return;
     room.loss = found;
