@@ -109,7 +109,21 @@ Forecast settle(Policy& policy, bool only_to_tell) {
 
 }  // namespace
 
-Forecast settle_prices(Policy& policy) { return settle(policy, false); }
+// With whole packets, the richest single plan that reaches the aims may be the best at no prices.
+// Prices that are too low find it, since its limits then hold the promises.
+Forecast settle_prices(Policy& policy) {
+  constexpr double kTooLow = 0.03;
+  constexpr double kWorthTheMargin = 0.001;
+  const Forecast priced = settle(policy, false);
+  if (policy.goal != Goal::kBitrate || !policy.each_segment || !policy.has_one_plan())
+    return priced;
+  Policy cheap = policy;
+  for (Terms& terms : cheap.terms) terms.price *= kTooLow;
+  const Forecast limited = forecast_of(PlannedRun(cheap, cheap.strata()));
+  if (limited.ratio > 1 || limited.missed > priced.missed - kWorthTheMargin) return priced;
+  policy = std::move(cheap);
+  return limited;
+}
 
 bool seems_enough(Policy policy) { return settle(policy, true).ratio <= 1; }
 
