@@ -67,8 +67,10 @@ CertifiedRun without_more_shedding(const CertifiedRun& found, std::uint32_t smal
   return certified(eased, Effort::kUsual, true).value_or(found);
 }
 
-// The tables were corrected for other plans, so a small sample corrects them first.
+// The tables were corrected for other plans. Where a certificate takes long, a small sample
+// corrects them first.
 std::optional<CertifiedRun> certified_for_bitrate(Policy policy) {
+  if (policy.has_one_plan()) return certified(policy, Effort::kUsual);
   settle_prices(policy);
   return certified(calibrated(policy), Effort::kUsual);
 }

@@ -71,19 +71,27 @@ Planner::Memory& Planner::Memory::without_margin() {
   });
 }
 
-Planner::Memory::Budgets Planner::Memory::budgets_with(bool shed_peaks, const OnBudget& tell) {
-  const std::size_t searches = shed_peaks && problem_.classes().size() > 1 ? 2 : 1;
-  const auto smallest = [&](std::size_t index) -> const std::vector<SmallestBudget>& {
-    BudgetRequest request{.fixed = fixed_, .sheds_peaks = index == 1, .most = most_};
+const std::vector<SmallestBudget>& Planner::Memory::smallest(bool sheds_peaks,
+                                                             const OnBudget& tell) {
+  return smallest_[sheds_peaks ? 1 : 0].get([&] {
     // Unless the scenario asks for it, shedding is only a way to make do with its budget.
-    if (request.sheds_peaks && !given_.shed_peaks) request.most = given_.budget;
-    if (index + 1 == searches) request.tell = tell;
-    return smallest_[index].get([&] { return smallest_budgets(problem_, request); });
-  };
-  in_parallel(searches, threads_for(given_.budget), smallest);
+    const std::uint32_t most = sheds_peaks && !given_.shed_peaks ? given_.budget : most_;
+    const bool is_asked_for = sheds_peaks || !given_.shed_peaks || !has_peaks();
+    return smallest_budgets(problem_, {.fixed = fixed_,
+                                       .sheds_peaks = sheds_peaks,
+                                       .most = most,
+                                       .tries_restrictions = is_asked_for,
+                                       .tell = is_asked_for ? tell : nullptr});
+  });
+}
+
+Planner::Memory::Budgets Planner::Memory::budgets_with(bool shed_peaks, const OnBudget& tell) {
+  const std::size_t searches = shed_peaks && has_peaks() ? 2 : 1;
+  in_parallel(searches, threads_for(given_.budget),
+              [&](std::size_t index) { smallest(index == 1, tell); });
   Budgets found;
   for (std::size_t index = 0; index < searches; ++index)
-    std::ranges::copy(smallest(index), std::back_inserter(found.ways));
+    std::ranges::copy(smallest(index == 1), std::back_inserter(found.ways));
   std::stable_partition(found.ways.begin(), found.ways.end(), is_unrestricted);
   return found;
 }
@@ -156,7 +164,7 @@ std::optional<CertifiedRun> Planner::Memory::with_eased_promises(std::uint32_t b
 // So the plan that a refusal would show gets a certificate of its own. Where sizes vary, such luck
 // evens out over their plans.
 bool Planner::Memory::may_be_lucky() const {
-  return given_.coding.packets.empty() && problem_.is_rough() && problem_.classes().size() == 1;
+  return given_.coding.packets.empty() && problem_.is_rough() && !has_peaks();
 }
 
 std::vector<double> Planner::Memory::allowed(const Policy& policy) {
@@ -182,7 +190,15 @@ const std::optional<CertifiedRun>& Planner::Memory::leanest() {
   });
 }
 
-std::optional<std::uint32_t> Planner::Memory::min_slots() { return slots_of(leanest()); }
+std::optional<std::uint32_t> Planner::Memory::min_slots() {
+  const std::optional<std::uint32_t> for_the_mean =
+      given_.shed_peaks && has_peaks() ? smallest(true).back().slots() : std::nullopt;
+  if (!for_the_mean) return slots_of(leanest());
+  // The peak budget matters only if it is lower, which the tables mostly rule out.
+  const BudgetRequest lower{
+      .fixed = fixed_, .most = *for_the_mean - 1, .tries_restrictions = false};
+  return smallest_budgets(problem_, lower).back().slots().value_or(*for_the_mean);
+}
 
 const Decision& Planner::Memory::decision() {
   return hinted_ ? *hinted_ : decision_.get([&] {

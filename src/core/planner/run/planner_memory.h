@@ -74,6 +74,8 @@ class Planner::Memory {
   std::optional<Allocation> certified_alone(const LayerSizes& sizes);
 
  private:
+  bool has_peaks() const { return problem_.classes().size() > 1; }
+  const std::vector<SmallestBudget>& smallest(bool sheds_peaks, const OnBudget& tell = {});
   Budgets budgets_with(bool shed_peaks, const OnBudget& tell = {});
   std::optional<CertifiedRun> spend(Budgets& budgets, std::uint32_t budget) const;
   std::optional<CertifiedRun> with_eased_promises(std::uint32_t budget);

@@ -112,7 +112,7 @@ Forecast settle(Policy& policy, bool only_to_tell) {
 // With whole packets, the richest single plan that reaches the aims may be the best at no prices.
 // Prices that are too low find it, since its limits then hold the promises.
 Forecast settle_prices(Policy& policy) {
-  constexpr double kTooLow = 0.03;
+  constexpr double kTooLow = 0.1;
   constexpr double kWorthTheMargin = 0.001;
   const Forecast priced = settle(policy, false);
   if (policy.goal != Goal::kBitrate || !policy.each_segment || !policy.has_one_plan())

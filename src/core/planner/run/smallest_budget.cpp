@@ -202,8 +202,9 @@ std::optional<std::size_t> SmallestBudget::limiting_group() const {
 std::vector<SmallestBudget> smallest_budgets(const Problem& problem, const BudgetRequest& request) {
   const std::vector<SlotOrder> orders = orders_to_try(problem, request.fixed);
   const SmallestBudget likeliest = search_from(problem, orders.front(), request);
-  std::vector<Restriction> restrictions =
-      restrictions_of(problem, likeliest.policy.tables->order());
+  std::vector<Restriction> restrictions;
+  if (request.tries_restrictions)
+    restrictions = restrictions_of(problem, likeliest.policy.tables->order());
   restrictions.emplace(restrictions.begin());
   const BudgetRequest to_beat{request.fixed, request.sheds_peaks, request.goal,
                               std::min(request.most, likeliest.slots().value_or(~0U) - 1)};
