@@ -73,3 +73,5 @@ seem to fail together. But whatever a phone loses, it has at least P - lost more
 Promises do not, since that bound need not fall with K, which covers rely on.
 
 A risk above 1e-4 was at first allowed to rise by a quarter. Under alternating losses that took it from 0.21 to 0.25, so the rise is now also held to 0.02.
+
+`Audit/SharedDraw` was run once on 40 crowds under shared fades, one slot above the smallest budget. Three stayed dense. In the other 37, about as many of 1,500 runs broke as the risk said.

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "core/planner/measures.h"
+#include "core/planner/scenarios.h"
 #include "core/planner/untuned_scenario.h"
 
 namespace layercast {
@@ -112,6 +114,26 @@ TEST_P(Risky, AndSoWithSizesThatVary) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Audit, Risky, ::testing::Range<std::uint64_t>(0, 16));
+
+// The phones lose nearly the same packets, so a bad draw of XOR rows fails them together.
+class SharedDraw : public ::testing::TestWithParam<std::uint32_t> {};
+
+TEST_P(SharedDraw, AboutAsManyRunsBreakAsTheRiskSays) {
+  const std::uint32_t seed = GetParam();
+  LossModel loss = independent(seed % 3 * 0.005);
+  loss.group_fades = {0.1 + seed % 4 * 0.04, 3.0 + seed % 5};
+  Scenario scenario = one_group({50 + seed % 7 * 15}, loss, 1);
+  scenario.seed = seed;
+  scenario.segments = 10;
+  scenario.spread_ms = 0;
+  scenario.groups[0].phones = 4 + seed % 2 * 8;
+  scenario.budget = min_budget(scenario).value() + 1;
+  ASSERT_TRUE(plan_of(Planner(scenario)).allocation.layers[0].code.shuffled);
+  EXPECT_THAT(audit_risk(scenario), ::testing::IsEmpty());
+}
+
+// Seed 0 has dense rows.
+INSTANTIATE_TEST_SUITE_P(Audit, SharedDraw, ::testing::Range(1U, 7U));
 
 }  // namespace
 }  // namespace layercast
