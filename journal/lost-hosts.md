@@ -42,6 +42,40 @@ And a local run has no supervisors' processes, so its operator keeps every host 
 
 A host that is seen again needs no second proof when it is lost again without a report. That would take a second pass over all batches.
 
+## Each condition is needed
+
+`lost_host_test.cpp` runs the real logs and rules on about 1,900 made-up histories. Each condition was removed by itself, and these then failed.
+
+| Removed | The history that shows it |
+|---|---|
+| Two collectors | A host with a failed feed reaches only the two that the towers cannot hear. |
+| A host had the block, for a proof | The back end loses its uplink for good. |
+| The same, after it | The feed fails for all while a host is gone. |
+| That host heard a collector of the roll | A zone with a tower and two collectors is cut off, and the third is dead. |
+| Not on the roll | A failed feed beside full collectors, a host that hangs, and reports that come after the verdict |
+| A roll, after the proof | A replacement finds no feed while all collectors are dead. |
+| Not fed | A replacement is cut from the collectors. |
+| No silent relay | A subtree is cut from the collectors, and later lost. |
+| No silent tower | A zone plays on from its own tower. |
+| A failed feed outweighs a goodbye | A host gets notice just after it has lost a block. |
+| The supervisor's report | A host crashes for good. |
+| Unseen before a successor, by relays and by rolls | A replacement finds no feed, and is itself replaced. |
+| Off the last roll, a short silence, and a host that reported the end | A host hangs, is cut from the collectors, or all are cut off. |
+
+The properties found one fault in the first version. It let a successor's start explain the links of four segments of 2 s, and so hid 5 s in which an earlier replacement had looked for its feed.
+
+## What it costs
+
+Each was run once in the lab, with segments of 1 s.
+
+| Schedule | Hosts lost | Segments in doubt |
+|---|---|---|
+| `hosts_lost_for_good` | Three without notice, one of them at the run's end, and two with | 14 in all |
+| `zone_lost_for_good` | Two, together with a tower | 16.5 each, for the silent tower |
+
+At 8 for each, a tenth of the hosts cost a match of 5,400 segments 0.015% of its outcomes. A run of a minute on ten hosts cannot afford one, and is `incomplete`.
+In case M900 the verdict came 6.4 s after the last deadline.
+
 ## What is left
 
 - A host that is replaced without notice, and before any proof, leaves unreported outcomes as before.
