@@ -45,7 +45,7 @@ std::optional<Incarnation> Lineage::enrol(RunId run, std::uint32_t segments, std
   run_segments_ = segments;
   leeway_ = leeway;
   if (progress_ && progress_->incarnation.run == run) return std::nullopt;
-  const std::optional<Incarnation> closing = close();
+  std::optional<Incarnation> closing = close();
   id_ = random_id();
   predecessor_.reset();
   progress_ = {record(run, id_, 0), 0};
