@@ -151,8 +151,8 @@ std::optional<Policy> with_more_binding(const Policy& policy, const Claims& othe
 // If a cover misses a promise, the corrections rise, or more promises bind.
 bool every_cover_keeps(Policy& policy) {
   constexpr double kLeastRise = 1.02;
-  // So many misses tell the corrections enough.
-  constexpr std::size_t kMostMisses = 4;
+  // So many misses tell the corrections enough. Only the bitrate takes every cover to its limits.
+  const std::size_t most_misses = policy.goal == Goal::kBitrate ? 4 : 1;
   const Claims others = other_claims(*policy.tables);
   Claims all = binding_claims(*policy.tables, false);
   all.insert(all.end(), others.begin(), others.end());
@@ -163,7 +163,7 @@ bool every_cover_keeps(Policy& policy) {
   std::vector<SizeClass> covers;
   for (const SizeClass& cover : policy.tables->covers().all()) covers.push_back({cover.sizes});
   std::span<const SizeClass> left = covers;
-  for (std::size_t count = 2; !left.empty() && misses < kMostMisses; count *= 3) {
+  for (std::size_t count = 2; !left.empty() && misses < most_misses; count *= 3) {
     std::vector<CertifiedRun> tried(std::min(count, left.size()));
     in_parallel(tried.size(), threads_for(policy.used_slots()), [&](std::size_t index) {
       const auto run = std::make_shared<PlannedRun>(policy, left.subspan(index, 1));

@@ -229,21 +229,28 @@ SmallestBudget certified_budget(const Policy& policy, std::uint32_t least,
   constexpr std::uint32_t kMostTimesEstimate = 16;
   const std::uint32_t most = std::min(policy.problem().largest_budget(),
                                       kMostTimesEstimate * std::max({policy.budget, least, 16U}));
-  bool is_beaten = !may_match(policy.budget, request.most);
-  while (least <= request.most) {
+  // The covers begin at the prices with which the neediest passed.
+  const auto certified_in = [&](std::uint32_t budget) {
+    return certified(policy.at_budget(budget), Effort::kUsual, policy.uses_covers());
+  };
+  while (least <= request.most && may_match(policy.budget, request.most)) {
     SmallestBudget found{policy};
+    // Budgets of no interest are taken to be enough, until an answer rests on that.
+    std::vector<std::uint32_t> assumed;
     const auto is_enough = [&](std::uint32_t budget) {
-      if (is_beaten) return false;
+      if (budget > request.most) {
+        assumed.push_back(budget);
+        return true;
+      }
       if (request.tell) request.tell(budget);
-      // The covers begin at the prices with which the neediest passed.
-      const auto run = certified(policy.at_budget(budget), Effort::kUsual, policy.uses_covers());
+      const std::optional<CertifiedRun> run = certified_in(budget);
       if (run) found = {run->policy(), run};
-      is_beaten = !run && budget >= request.most;
       return run.has_value();
     };
     first_enough(policy.budget, least, most, is_enough,
                  1 + policy.budget / tolerances_for(policy).budget_parts);
-    if (!found.fits(request.most)) break;
+    const auto fails = [&](std::uint32_t budget) { return !certified_in(budget); };
+    if (!found.certified || std::ranges::any_of(assumed, fails)) break;
 
     const std::uint32_t slots = found.policy.budget;
     std::vector<std::uint32_t> gaps(std::min(budgets_to_check(found.policy), most - slots));
