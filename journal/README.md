@@ -14,7 +14,7 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [The order of XOR rows](xor-order.md) | Mixing sources with rows, rounds that take turns, and how the planner judges them |
 | [The shuffled code](shuffled-code.md) | Sparse rows whose odds depend only on a count: the prototype, the proof and its traps |
 | [Its decoder](shuffled-decoder.md) | A complete solver, what tuning gained and did not, and the roofline |
-| [Cohorts](cohorts.md) | Spreading the phones' work over the segment: the prototype |
+| [Cohorts](cohorts.md) | Spreading the phones' work over the segment |
 | [Decoder](decoder.md) | Peeling, inactivation or elimination, and the model of their cost |
 | [Channel](channel.md) | How a phone's losses are drawn |
 | [A channel that runs on](channel-over-time.md) | Finding any moment of a phone's fades without its past |
@@ -53,7 +53,7 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [Stopping](stopping.md) | Ending a run with a blank one, and what `status` calls ready |
 | [Fetching runs](fetching-runs.md) | When the cluster may delete a run |
 | [Receivers](receivers.md) | Shared memory, priority and the cost of a process |
-| [Early decoding](early-decoding.md) | When a receiver looks at a block that is still on air |
+| [Early decoding](early-decoding.md) | When receivers looked at a block that was still on air, before cohorts |
 | [Sizing](run-sizing.md) | How many phones a machine can carry |
 | [Absence](absence.md) | What evidence excuses a phone |
 | [Excuses](excuses.md) | What a pause, a cut or a crash may excuse, and a full disk |

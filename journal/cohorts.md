@@ -1,7 +1,5 @@
 # Cohorts: spreading the phones' work over the segment
 
-This is a prototype's record. The product does not have cohorts yet.
-
 ## The problem
 
 With the longest spread, every simulated phone must decode in the same 50 ms, and the cores idle for the rest. Real phones have a CPU each, so that pile-up is the simulator's.
@@ -35,7 +33,7 @@ Misses in 100,000, with eight silent stalls of all receivers:
 
 We chose slip. CPU time survives stalls better, but lets a phone have more wall time than the timeline gives it.
 
-## What went wrong
+## What went wrong in the prototype
 
 | Tried | Result |
 |---|---|
@@ -46,3 +44,72 @@ We chose slip. CPU time survives stalls better, but lets a phone have more wall 
 | 16 receivers to a core | 7% missed under slip, since they delay each other's cohorts |
 
 Kestrel's median `latency_ms` rose from 30 to 144, since every phone waits for the block's end. The checker, `corrupt`, modes and segments of 60 s were not run.
+
+## Building it
+
+Where an option has no figure, it was reasoned about and not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A cohort's size | By the wall time of the last cohorts, from one phone in each segment. The dearest recent phone counts, and fades by an eighth with each cohort. | A size from sizing's trial. Machines differ, and so do the segments of real video. |
+| Receivers that share a core | Waves by a timetable, which each works out from its number and the segment | A lock for each core. A paused holder would stop its neighbours, and a receiver may write no shared memory but its own. |
+| When a block opens under a long deadline | At its frame's end | At the start of its turn. All work would then lie in the turn, but segments of 100 ms would have 100 ms, and the prototype missed 452 in 100,000 with so little. A pause before the turn leaves misses `in_doubt` instead. |
+| A short deadline | Commits, sending and the countdown all move by the head start | Opening early with the old feed, which takes the head start out of the lead |
+| When a slot is overdue | Once it leaves less than a frame's time | After its air time, as before. That costs nothing now, and a block that is late for its opening does. |
+| Misses of a late block | `feed`, up to the share of time lost | All of them, as first built. A block that was 1 ms late then hid any overload. |
+| The margin's clock | The boot clock | The block's, as first built. It steps forwards, and a step would cost a cohort with no fault. |
+| Priority | By the receivers on one core | By all of a host's. Sixteen ran at nice 18, and would get 2% of a core beside any other node. |
+
+The head start reaches the verdict. A tower's record of a segment tells of that much earlier a time, so each rule that turns a time into a record
+adds it. Runs of earlier releases have none.
+
+Under the looks, receiver r of host h first moved to CPU h + r. So two hosts of 16 receivers began on 17 CPUs of 32.
+
+A receiver of one phone with `scheme = "plain"` peaked at 1.08 MB. It made its new scratch before freeing the old, and each now held the channel's tables.
+
+## What it carries
+
+Kestrel Arena on 32 vCPUs of an AMD EPYC without GFNI: 0ef8dea with looks, and 0f2c5f4 with cohorts. The second also has the shuffled code. Sizing's
+cost of a phone is given where we kept it, and where the two are alike the gain is the cohorts' alone. **Each figure is one run**, of 10 s unless stated.
+
+Five runs went side by side, on six vCPUs each. These are the crowds that `--fit` chose, and none missed unless stated:
+
+| Scenario | Looks | Cohorts | µs a phone |
+|---|---|---|---|
+| 970 slots, spread 950 | 11,000 | 100,000 | |
+| 2,500 slots, spread 750 | 84,000 | 120,000 | 36 and 36 |
+| 2,500 slots, deadline 200, spread 150 | 42,000, with 170 missed | 120,000 | |
+| Segments of 100 ms, 175 slots | 30,000 | 32,000 | |
+| One segment of 60 s, at an eighth of the bitrate | 980 | 730,000 | |
+| `scheme = "plain"`, 1,028 slots | 540 | 1,900 | 2,030 and 2,111 |
+| 970 slots, spread 950, alone on all 32 | 52,000 | 390,000 | |
+
+Outcomes missed in forced layouts, on six vCPUs:
+
+| Layout | Looks | Cohorts |
+|---|---|---|
+| 2,400 receivers of one phone, spread 750 | 0 | 0 |
+| The same, spread 950 | 12,952 of 24,000 | 0 |
+| 96 receivers and 80,000 phones, spread 950 | 713,468 of 800,000 | 0 |
+
+Without waves the prototype had missed 2.7% and 7% in layouts like the last two. No case was worse, so the looks went.
+
+## Where the limit is now
+
+On all 32 vCPUs, in 970 slots with a spread of 950, forced:
+
+| Phones | Receivers | Segments | Missed | Median and 99% of `decode_ms` | Longest `latency_ms` |
+|---|---|---|---|---|---|
+| 560,000, with a host killed | 30 | 12 | 0 | 372, 848 | 12 |
+| 640,000 | 30 | 12 | 0.54% | 452, 968 | 17 |
+| 640,000, under `perf` | 30 | 12 | 0.31% | 420, 952 | 15 |
+| 640,000 | 64 | 10 | 0.006% | 440, 912 | 34 |
+| 720,000 | 32 | 10 | 3.1% | 472, 984 | 25 |
+
+The second row took 332 s of CPU in all its processes, and so did `simulate`. `perf` gave receivers 96%, and etcd 0.5%. Planning, sizing, towers, hosts,
+collectors and the verdict shared 3.4%. So the limit is the phone's own work, at about 40 µs: 32% of all time is the hash, 29% XORs and 10% dense rows.
+A million phones need about 24 µs, which this CPU does not reach. We have no quiet run with GFNI, on football, or with the live page open.
+
+We had expected other nodes to push a receiver aside for its margin. No cohort that counted took over 34 ms of its 50. The slowest receiver reaches the deadline first, while the median phone
+is done in under half of the time. Two receivers to a core let the kernel even that out, as in [the first million](million.md), and they also use the two spare cores. But they
+doubled the longest cohort, and the gain lies beyond what sizing accepts, so the default stays at one.
