@@ -75,3 +75,6 @@ Promises do not, since that bound need not fall with K, which covers rely on.
 A risk above 1e-4 was at first allowed to rise by a quarter. Under alternating losses that took it from 0.21 to 0.25, so the rise is now also held to 0.02.
 
 `Audit/SharedDraw` was run once on 40 crowds under shared fades, one slot above the smallest budget. Three stayed dense. In the other 37, about as many of 1,500 runs broke as the risk said.
+
+For a segment that nobody foresaw, comparing the whole risk made a live sender wait: 180 ms of CPU in Kestrel Arena and 630 in the measured venue, where dense rows take under 30.
+Such a segment aims at no risk of its own, so it now first asks only whether bad draws alone could break a run. That takes about 50 and 15 ms.

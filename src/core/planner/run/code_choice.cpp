@@ -6,6 +6,7 @@
 
 #include "core/base/parallel.h"
 #include "core/coding/shuffled_code.h"
+#include "core/planner/evaluation/bad_draws.h"
 #include "core/planner/evaluation/run_reach.h"
 #include "core/planner/probability/run_risk.h"
 #include "core/planner/report/prediction.h"
@@ -81,12 +82,26 @@ Policy with_exceptions(const Policy& policy, std::vector<std::size_t> layers) {
 
 // On the same paths for any policy.
 double kbps_of(const Policy& policy) {
-  constexpr std::size_t kPicks = 96;
-  return sample_kbps(policy.problem().scenario(), PlannedRun(policy, policy.strata()), kPicks);
+  const std::size_t picks = policy.only ? 32 : 96;
+  return sample_kbps(policy.problem().scenario(), PlannedRun(policy, policy.strata()), picks);
 }
 
 Prediction prediction_of(const CertifiedRun& certified) {
   return predict(certified.policy().problem().scenario(), *certified.run, certified.findings);
+}
+
+// Whether bad draws alone would seldom break a run of nothing but its first segment.
+bool are_draws_harmless(const PlannedRun& run) {
+  const Scenario& scenario = run.policy().problem().scenario();
+  const Broadcast broadcast = run.broadcast(0);
+  double risk = 0;
+  for (const Group& group : scenario.groups) {
+    const Clump draws =
+        bad_draws(broadcast.slots, broadcast.needed_for(group.target_layer, group.loss), group, {});
+    risk += run_risk(scenario, group,
+                     {.mean = draws.fraction, .worst = draws.fraction, .clumps{{1, draws.share}}});
+  }
+  return risk <= kAcceptedRisk;
 }
 
 // A risk that the budget cannot bring down is an estimate, and may differ by its error.
@@ -140,6 +155,8 @@ class CodeTrials {
 
   // Empty if the run and each group are as safe as with dense rows.
   std::vector<bool> riskier_groups(const CertifiedRun& found) {
+    // A live sender waits for a segment that nobody foresaw, which aims at no risk of its own.
+    if (found.policy().only && are_draws_harmless(*found.run)) return {};
     const Prediction now = prediction_of(found);
     if (now.risk <= kAcceptedRisk) return {};
     if (!before_) before_ = prediction_of(dense_);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <cmath>
 #include <numeric>
 
@@ -61,7 +62,11 @@ TEST(BadDraw, KeepsXorRowsFromATraceWithFewPatternsUnlessPacketsAbound) {
   for (const std::uint32_t sources : {297, 200}) {
     Scenario scenario = one_group({sources}, every_nth_lost(4, 2.5), 400);
     scenario.spread_ms = 0;
-    const Assessment assessment = assess(Planner(scenario));
+    const Planner planner(scenario);
+    const Plan unforeseen =
+        planner.promised_plan(1, 0, std::array{Bytes(16 * sources - 1)}).value();
+    EXPECT_EQ(unforeseen.allocation.layers[0].code.shuffled, sources == 200);
+    const Assessment assessment = assess(planner);
     EXPECT_EQ(assessment.limiting.allocation.layers[0].code.shuffled, sources == 200);
     EXPECT_LE(assessment.risk, kAcceptedRisk);
   }
