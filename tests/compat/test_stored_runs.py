@@ -99,5 +99,6 @@ def test_a_stored_run_reads_as_it_did(run: Path) -> None:
             if layer["layer"] - 1 in grouped:  # The general decoder does other work.
                 layer["multiply_adds"], layer["dependent"] = next(work)
             if layer["layer"] - 1 in in_rounds:  # It solves the same rows in another order.
-                layer["multiply_adds"] = pytest.approx(layer["multiply_adds"], rel=0.2)
+                was_run = layer["verified"] or replay["cause"] == "failed"
+                layer["multiply_adds"] = pytest.approx(was_run * layer["multiply_adds"], rel=0.2)
     assert list(differences(then, readings(PROGRAM, run))) == []
