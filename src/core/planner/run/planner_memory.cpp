@@ -148,16 +148,15 @@ const Planner::Memory::Search& Planner::Memory::search(const Progress& progress)
 
 // The promises without their margin if that fits, or else for the run's mean if that does.
 std::optional<CertifiedRun> Planner::Memory::with_eased_promises(std::uint32_t budget) {
-  const std::array<std::pair<Memory*, bool>, 3> eased{
-      {{&without_margin(), given_.shed_peaks}, {this, true}, {&without_margin(), true}}};
-  std::array<Budgets, eased.size()> found;
-  in_parallel(eased.size(), threads_for(budget), [&](std::size_t index) {
-    found[index] = eased[index].first->budgets_with(eased[index].second);
-  });
-  for (Budgets& each : found) {
-    if (std::optional<CertifiedRun> run = spend(each, budget)) return run;
-  }
-  return std::nullopt;
+  Budgets eased;
+  Budgets shedding;
+  side_by_side(
+      threads_for(budget), [&] { eased = without_margin().budgets(); },
+      [&] { shedding = budgets_with(true); });
+  if (std::optional<CertifiedRun> run = spend(eased, budget)) return run;
+  if (std::optional<CertifiedRun> run = spend(shedding, budget)) return run;
+  Budgets both = without_margin().budgets_with(true);
+  return spend(both, budget);
 }
 
 // On a rough channel the slots of one plan may fall better than those of all that a search tried.

@@ -203,7 +203,7 @@ std::vector<SmallestBudget> smallest_budgets(const Problem& problem, const Budge
   const std::vector<SlotOrder> orders = orders_to_try(problem, request.fixed);
   const SmallestBudget likeliest = search_from(problem, orders.front(), request);
   std::vector<Restriction> restrictions;
-  if (request.tries_restrictions)
+  if (request.tries_restrictions && (request.most == ~0U || !likeliest.certified))
     restrictions = restrictions_of(problem, likeliest.policy.tables->order());
   restrictions.emplace(restrictions.begin());
   const BudgetRequest to_beat{request.fixed, request.sheds_peaks, request.goal,

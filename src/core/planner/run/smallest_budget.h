@@ -25,6 +25,7 @@ struct BudgetRequest {
   Goal goal = Goal::kPromises;
   // No larger budget is of interest. That only lets the search give up, and changes no answer.
   std::uint32_t most = ~0U;
+  // With `most`, only if it is too few without them.
   bool tries_restrictions = true;
   OnBudget tell;
 };
