@@ -114,7 +114,9 @@ std::optional<SendRecord> SendLog::take_record(SlotNumber next_slot) {
 
 std::optional<Roll> SendLog::take_last_roll(Duration since_last_deadline, Instant now) {
   if (since_last_deadline < kLastRoll || std::exchange(is_closed_, true)) return std::nullopt;
-  return roll(now - kShortestCut, now - kSilence);
+  Roll last = roll(now - kShortestCut, now - kSilence);
+  last.heard.add(children_.between(now - kShortestCut, now));
+  return last;
 }
 
 }  // namespace layercast::inline evidence

@@ -34,7 +34,7 @@ class SendLog {
 
   // As LinkLog::note(), of the hosts that read from this tower. Call it before take_record().
   void note_children(const RangeSet& hosts, Instant now) {
-    if (!is_done()) children_.note(hosts, now);
+    if (!is_closed_) children_.note(hosts, now);
   }
 
   // As RollLinks::Called.

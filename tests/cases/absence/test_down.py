@@ -25,7 +25,7 @@ from cases.harness.cluster import FORTY_PHONES, STORES, TOWERS, bare_cluster, sm
 from cases.harness.commands import fault, faults, harm, rows, spoilt_by_segment, summary
 from cases.harness.lab import LabCluster, on
 from cases.harness.processes import send
-from cases.harness.runs import STAND, Run, verdict_of
+from cases.harness.runs import STAND, Run, silent_hosts, verdict_of
 from cases.harness.schedule import each, rehearse
 from cases.harness.shim import shim
 from cases.marks import fault_case
@@ -95,7 +95,7 @@ def test_gaps_are_proved_beside_a_tower_with_an_older_run():
     run.at(4)
     cluster.start()
     verdict = run.result()
-    conclude(not verdict["unreported"], f"{verdict['verdict']}: {verdict['reasons']}")
+    conclude(not silent_hosts(verdict), f"{verdict['verdict']}: {verdict['reasons']}")
 
 
 @fault_case("C32")
@@ -113,7 +113,7 @@ def test_a_kill_during_a_cut_leaves_nothing_unreported():
     faults = STOP + on("host-1", Kind.CUT, 1, 7.8) + on("host-1", Kind.KILL, 7.6, 8)
     verdict = cluster.rehearse("run", faults, "--segments=11", *LONG_DEADLINE, wait_s=5)
     cluster.tell("run", verdict)
-    conclude(not verdict["unreported"], f"{verdict['verdict']}: {verdict['reasons']}")
+    conclude(not silent_hosts(verdict), f"{verdict['verdict']}: {verdict['reasons']}")
 
 
 @fault_case("C36")
@@ -140,7 +140,7 @@ def test_a_kill_before_the_first_batch_is_down():
     cluster.start("host-1")
     verdict = run.result()
     print(*verdict["reasons"])
-    conclude(not verdict["unreported"], summary(verdict))
+    conclude(not silent_hosts(verdict), summary(verdict))
 
 
 @fault_case("C37")
@@ -202,7 +202,7 @@ def test_a_death_before_air_time_is_down():
 
     (control, first), (struck, second) = rehearse(TMP / "a", False), rehearse(TMP / "b", True)
     finish(
-        UNSURE if control["unreported"] else BUG if struck["unreported"] else RIGHT,
+        UNSURE if silent_hosts(control) else BUG if silent_hosts(struck) else RIGHT,
         f"killed on air: {first}. Killed during the wait: {second}",
     )
 
@@ -311,7 +311,7 @@ def test_a_host_back_on_its_own_disk_proves_its_gap():
     finish(
         (
             BUG
-            if any(each["unreported"] or "in_doubt" in harm(each) for each in (late, twice))
+            if any(silent_hosts(each) or "in_doubt" in harm(each) for each in (late, twice))
             else RIGHT
         ),
         (
@@ -415,7 +415,7 @@ def test_a_gap_is_proved_after_the_cluster_was_off():
         lacking = fetched.json.get("unreported")
         need(lacking is not None, fetched.said)
         return (
-            lacking == 0,
+            not silent_hosts(fetched.json),
             (
                 f"host-2 is back on its own disk: {fetched.verdict}, with {lacking} of 240 outcomes"
                 " unreported"

@@ -35,7 +35,7 @@ from cases.harness.commands import (
 )
 from cases.harness.lab import LabCluster, on
 from cases.harness.processes import children
-from cases.harness.runs import STAND, Run
+from cases.harness.runs import STAND, Run, silent_hosts
 from cases.harness.shim import preloading
 from cases.marks import fault_case
 from promises.faults import Kind
@@ -146,7 +146,7 @@ def test_a_pause_through_a_whole_run_leaves_nothing_unreported():
     if not first.goes_on_air():
         conclude(first.wait() == 4, "run refused to start without the host")
     cluster.start("collector-3")
-    need(first.result()["unreported"], "the pause hid no report")
+    need(silent_hosts(first.result()), "the pause hid no report")
     if CONTROL:
         cluster.signal(signal.SIGCONT, "host-1")
         need(wait_for(lambda: "the run time is" in cluster.log("host-1"), 30), "it learnt no time")
@@ -159,7 +159,7 @@ def test_a_pause_through_a_whole_run_leaves_nothing_unreported():
     second.result()
     verdict = cluster.fetch("first", "--wait=3").json
     print(*verdict["reasons"])
-    conclude(not verdict["unreported"], summary(verdict))
+    conclude(not silent_hosts(verdict), summary(verdict))
 
 
 @fault_case("C8", cores=6)

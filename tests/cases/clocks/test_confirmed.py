@@ -103,7 +103,7 @@ def test_a_host_back_in_the_next_run_confirms_the_last():
     cluster = LabCluster(2).start()
     first = cluster.air("first", "--segments=8", wait_s=8)
     cut = unplug(cluster, first, "host-1", 3, 24)
-    need(first.result()["unreported"], "the cut hid no report")
+    need(first.result()["hosts_gone"] == ["host-1"], "the cut hid no report")
     if CONTROL:
         cut.join()
         time.sleep(4)
@@ -339,7 +339,7 @@ def test_a_restart_across_the_end_leaves_no_doubt():
     with cluster.lab._network._filtering(
         [f"ip {end} {address} drop" for end in ("saddr", "daddr")]
     ):
-        need(first.result()["unreported"], "the cut hid no report")
+        need(first.result()["hosts_gone"] == ["host-1"], "the cut hid no report")
         if not CONTROL and "--towers" not in sys.argv:
             with cluster.killed("host-1"):
                 pass

@@ -122,6 +122,11 @@ class Run(Command):
         return outcomes(self.out, *wanted)
 
 
+def silent_hosts(verdict):
+    """Those that have not given their own account of the whole run."""
+    return verdict["unreported_hosts"] + verdict.get("hosts_gone", [])
+
+
 def verdict_of(out, *options):
     return as_json("report", out, *options)
 

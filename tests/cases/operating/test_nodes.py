@@ -85,7 +85,7 @@ def test_a_node_restarts_after_the_same_version_is_installed():
         print(cluster.log("host-1").splitlines()[-1])
         lost = run.json["unreported"]
         return (
-            back and lost == 0,
+            back and lost == 0 and not run.json.get("hosts_gone"),
             f"host-1 came back: {back}; {run.verdict}, with {lost} of 320 outcomes unreported",
         )
 

@@ -446,6 +446,6 @@ def test_a_kill_during_a_sync_leaves_the_run_whole():
             f"killed hosts whose gap stays unreported: {len(verdict['unreported_hosts'])} of"
             f" {len(KILLS)}"
         )
-        return BUG if verdict["unreported"] else RIGHT
+        return BUG if verdict["unreported"] or verdict.get("hosts_gone") else RIGHT
 
     sys.exit(trial())

@@ -176,11 +176,13 @@ TEST_F(Losses, NorThatOfOneWhichIsItselfReplacedUnderALongSpread) {
   scenario.deadline_ms = 8000;
   scenario.spread_ms = 7000;
   hosts = 3;
-  for (Duration search = 5s; search < 9s; search += 2 * kStep) {
-    ASSERT_TRUE(is_gone_only_if_away_and_unfed(
-        {loss_of(1, 0s, 12s), {kFeed, 1, 12s, search}, {kMachineStays, 1, 12s + search, kStep}}));
+  for (Duration search = 9s; search < 11s; search += 2 * kStep) {
+    const History history = history_of(
+        {loss_of(1, -2s, 16s), {kFeed, 1, 14s, search}, {kMachineStays, 1, 14s + search, kStep}});
+    ASSERT_TRUE(is_gone(history.outcomes.at({0, 2}))) << history.describe();
+    // Its slots left from 14 to 16 s.
+    ASSERT_FALSE(is_gone(history.outcomes.at({0, 8}))) << history.describe();
   }
-  EXPECT_GT(absences, 100);
 }
 
 TEST_F(Losses, NorABlockThatTheFeedHadLostOrLostForAll) {
@@ -217,7 +219,8 @@ TEST_F(Losses, NorOfAHostThatIsFedOrWhoseSupervisorIsHeard) {
     draw_long_run();
     const auto fault =
         one_of<Breakdown>({{kHostRuns | kNoSupervisor, 1, between(0s, 26s), kForGood},
-                           {kHostToCollectors, 1, between(0s, 4s), kForGood}});
+                           {kHostToCollectors, 1, between(0s, 26s), kForGood},
+                           {kHostToCollectors | kHostToTower, 1, between(0s, 4s), kForGood}});
     ASSERT_TRUE(everywhere(history_of({fault}), [&](HostSegment place, auto outcome) {
       return place.first != 0 || scenario.start_of(place.second) < fault.from || !outcome;
     }));
