@@ -151,7 +151,7 @@ def test_a_pause_through_a_whole_run_leaves_nothing_unreported():
         cluster.signal(signal.SIGCONT, "host-1")
         need(wait_for(lambda: "the run time is" in cluster.log("host-1"), 30), "it learnt no time")
         time.sleep(2)
-    second = cluster.run("second", "--segments=1", "--wait=30")
+    second = cluster.run("second", "--segments=1", "--wait=30", "--min-hosts=1")
     need(
         wait_for(lambda: cluster.log("host-2").count("the cluster's run") == 2, 30), "no second run"
     )

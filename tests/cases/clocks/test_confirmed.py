@@ -343,7 +343,7 @@ def test_a_restart_across_the_end_leaves_no_doubt():
         if not CONTROL and "--towers" not in sys.argv:
             with cluster.killed("host-1"):
                 pass
-        second = cluster.run("second", "--segments=2", "--wait=30")
+        second = cluster.run("second", "--segments=2", "--wait=30", "--min-hosts=1")
         log = cluster.home / "nodes/host-2/log"
         need(wait_for(lambda: log.read_text().count("the cluster's run") == 2, 30), "no second run")
         for tower in TOWERS if "--towers" in sys.argv else ():
