@@ -77,7 +77,7 @@ int open(const char* path, int flags, ...) {
     conclude(verdict["verdict"] != "broken", f"{verdict['verdict']}; {verdict['reasons']}")
 
 
-@fault_case("C2")
+@fault_case("C2", alone=True)
 def test_a_pause_may_end_just_before_a_block():
     """A host that was paused must be absent or right, also if the pause ends just before a
     block does.
