@@ -89,14 +89,17 @@ class SegmentCheck:
         has_no_slack = settings.spread_s == 0 and settings.head_start_s > 0
         is_needed_at_opening = settings.deadline_s <= settings.segment_s
         for batch in batches:
-            if self._excuses[settings.phones_of(batch.host)].all():
+            seats = settings.phones_of(batch.host)
+            if not (batch.lacked_slots or batch.overdue):
+                held_back = is_needed_at_opening and (self._segment, batch.host) in withheld
+                if held_back and not self._has(Excuse.LOWER)[seats].all():
+                    self._findings.figures[WITHHELD] += 1
+            elif self._excuses[seats].all():
                 continue
-            if batch.lacked_slots or (batch.overdue and has_no_slack):
+            elif batch.lacked_slots or has_no_slack:
                 self._complain(Rule.ISOLATION, f"untouched host-{batch.host + 1} lacked slots")
-            elif batch.overdue:
+            else:
                 self._findings.figures[OVERDUE] += 1
-            elif is_needed_at_opening and (self._segment, batch.host) in withheld:
-                self._findings.figures[WITHHELD] += 1
 
     def _check_absences(self) -> None:
         for absence, excuse in EVIDENCE.items():
