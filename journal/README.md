@@ -30,6 +30,8 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [Replay by time](replay-by-time.md) | One rule for missing rows, in place of a guess for each kind of clock |
 | [Planning by the law](planning-by-the-law.md) | The shuffled code at the smallest budget, its sturdy grade, and phones that share a draw |
 | [One estimator](one-estimator.md) | One certificate for runs of any sizes, and what stayed apart |
+| [One search](one-search.md) | One search for every budget, offer and rival, and why the planner did not shrink |
+| [Threads](thread-pool.md) | One pool for loops that nest under locks |
 | [Prices](planner-prices.md) | Planning a whole match with one cost, one profile and one certificate |
 | [The worst phone](worst-phone.md) | Which phases and offsets a bound holds for, and what its 99.9% covers |
 | [Planner](planner-rewrite.md) | One evaluator, one certifier and one search, for spreads and modes too |

@@ -1,0 +1,89 @@
+# One search for every budget
+
+## The problem
+
+The planner of 5ec6ec6 had three searches for a budget: one for constant sizes, one for a run's mean, and one
+for its peak. The peak's started from the mean's result. So a match that may shed nothing, which is the default,
+first paid for a certified mean that nobody read. Each offer of a refusal paid for it again, and then for a
+whole search for the bitrate and the codes. Modes, protections and spreads were tried by three different loops, and the rivals
+of `--compare` had a fourth. The pages held a further search, for their advice.
+
+Times are CPU seconds of one run, on one core of a busy AMD EPYC with GFNI. They are good to about a fifth.
+
+## What we chose
+
+- **A policy can be for one segment.** Before, that took a new problem and new tables.
+- **Each segment is a steady run.** The neediest is searched as one, with a profile fitted to it. The same function
+  then goes on from there for all the covers. The mean is the same search again, and runs only if somebody asks.
+- **A start is an order of slots under a restriction.** The likeliest goes first. The others run side by side, and
+  only have to beat it.
+- **A limit on the budget changes no answer.** An offer is a search that may give up above the scenario's budget. It
+  used to clip its probes there, so it could find what the real planner would not. It now makes the same probes. Those
+  above the limit are taken to pass, and are certified only if an answer rests on them.
+- **An offer ends at the first certificate.** The planner accepts a budget whenever the plan with every slot for the
+  promises passes, so the bitrate need not be sought.
+- **Two functions step and halve,** one for whole numbers and one for factors. Budgets, offers, the one stream, advice and the
+  three headrooms had eight.
+
+## What each change gains
+
+From 47d292c, which has the shuffled code's law, the one estimator and the pool, to 6132cef:
+
+| Scenario | Part | Before | After | Mostly from |
+|---|---|---|---|---|
+| kestrel-arena | The plan | 1.8 | 1.8 | |
+| | Headrooms | 0.32 | 0.27 | |
+| | A live sender's unforeseen segment | 0.30 | 0.20 | No new tables |
+| Football | The plan | 6.1 | 3.2 | No mean, and one split for each cover |
+| | Offers, a few slots short | 29.3 | 6.5 | No mean, no bitrate |
+| full-match | The plan | 7.1 | 5.0 | No peak budget without the margin |
+| Its first 300 segments | Offers | 9.0 | 5.1 | No bitrate |
+| Seven modes, refused | The plan and offers | 6.4 | 4.0 | No tables for hopeless modes |
+
+The last column is our reading of profiles. These were measured by themselves:
+
+| Change | Gain |
+|---|---|
+| No tables for a mode that Markov's inequality rules out | They were 3.0 of the 8.2 s of seven modes. A mode that is hardly heard needs columns of thousands of packets. |
+| Probes above the limit wait, and covers stop at their first miss | The smallest budget of the audit's slowest scenario: 32 s to 20. |
+| No divisions where a trace's frames are laid over each other | From 23% of that scenario's time to 9%. |
+| The covers begin at the neediest segment's prices | Peak budgets of 3,452 for 3,461 and 2,596 for 2,603. |
+
+| Smallest budget | 5ec6ec6 | 6132cef |
+|---|---|---|
+| kestrel-arena, tight-cell, same-average, long-fades | 1,022, 725, 800, 1,177 | The same |
+| The capped ladder | 1,212 | 1,212 |
+| Football, and with `shed_peaks` | 2,605, 1,389 | 2,596, 1,387 |
+| full-match, and its peak | 1,198, 3,452 | 1,199, 3,452 |
+| Eight modes, and its peak | 437, 507 | 437, 509 |
+
+## What went wrong
+
+- **The first version made the slowest audit twice as slow.** Its scenario has varying sizes, three modes, and a trace
+  under shared fades. Six starts each climbed past the budget that they had to beat, certified every cover there,
+  and halved their way back. We had timed only chains.
+- **New prices for the covers.** The loop settled them again for the whole run, which moved a packet of the neediest
+  segment. Its fresh certificate then failed, and the peak budget rose by a step of 0.25%.
+- **A sample before every search for the bitrate.** We wanted no difference between one plan and many. For one
+  plan it only put noise in place of the last certificate's corrections, so it went again.
+- **We blamed that sample for 0.75% of the tight cell's bitrate,** in its own frame. The cause was older. With whole packets the
+  prices swing, and had stopped on the cautious side: 96, 161 and 194 packets where 95, 160 and 190 do. Prices at
+  a tenth, with the limits holding the promises, give 3,722 kbit/s for 3,698. The old search had 3,726. At 760
+  slots we are still 0.4% below it, and did not find out why.
+- **A headroom that began at the group's own loss** differed in the fourth digit between two groups on one plan.
+
+## What we did not reach
+
+**The planner did not shrink.** The aim was 9,500 lines, and it has 13,200. The searches, segments and reports have
+5,960, of which 430 came from the pages, and had 5,550. The loops that went were short. What is long is the work between them:
+splitting, the profile, risk, the guard, luck on traces and five rivals. Each has a feature or a bug behind it. A real
+cut would give up the exact predictions of constant sizes, or the profile, which is worth 1.4% of the slots.
+
+**A steady run is still told apart,** in about 20 places where there were 42. The loop is the same, but
+`tolerances.h` gives it two sets of numbers, and it learns in two ways: a certificate of one plan corrects the tables,
+and that of a mean lowers an aim ([prices](planner-prices.md) says why).
+
+**Starts that give the same plans are still all certified.** In that slowest scenario we saw two starts make the very same
+probes. A memory of certificates would spare that, as would one search for all points of a sweep over budgets. We built neither.
+
+**3,000 spots take 84 s of CPU** with their offers, eleven times what 300 take.
