@@ -107,7 +107,9 @@ def test_a_host_back_in_the_next_run_confirms_the_last():
     if CONTROL:
         cut.join()
         time.sleep(4)
-    need(cluster.run("second", "--segments=2", "--wait=30").result(), "no second run")
+    second = cluster.run("second", "--segments=2", "--wait=30", "--min-hosts=1")
+    need(second.result(), "no second run")
+    cut.join()
     verdict = cluster.fetched("first")
     cluster.tell("first", verdict)
     conclude(
