@@ -58,11 +58,13 @@ A host that is seen again needs no second proof when it is lost again without a 
 | No silent relay | A subtree is cut from the collectors, and later lost. |
 | No silent tower | A zone plays on from its own tower. |
 | A failed feed outweighs a goodbye | A host gets notice just after it has lost a block. |
+| Unseen after a goodbye | A replacement starts at once, and never reaches a collector. |
 | The supervisor's report | A host crashes for good. |
 | Unseen before a successor, by relays and by rolls | A replacement finds no feed, and is itself replaced. |
 | Off the last roll, a short silence, and a host that reported the end | A host hangs, is cut from the collectors, or all are cut off. |
 
 The properties found one fault in the first version. It let a successor's start explain the links of four segments of 2 s, and so hid 5 s in which an earlier replacement had looked for its feed.
+Case M401 found another, which the properties had missed. A goodbye explained all links of the next 5 s, also those of a successor whose reports were lost with a restored backup.
 
 ## What it costs
 
@@ -79,5 +81,6 @@ In case M900 the verdict came 6.4 s after the last deadline.
 ## What is left
 
 - A host that is replaced without notice, and before any proof, leaves unreported outcomes as before.
+- A process that leaves no record can hide between a goodbye and a start that are under about 8 s apart.
 - With `node --once`, a host that hangs or crashes for good is `gone`.
 - The collectors keep a run with lost hosts until those are written off, since a disk may yet return.

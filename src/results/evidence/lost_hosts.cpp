@@ -89,6 +89,7 @@ class Inquest {
       }
       if (record.mark && record.mark->end) note_end(*record.mark->end, own, silence);
     }
+    const RangeSet after_its_end = silence.explained;
     if (!silence.lost_from) silence.lost_from = first_proof(host, segments);
     const bool is_unheard = segments.end == scenario_.segments && is_off_the_last_roll(host);
     if (!silence.lost_from) {
@@ -99,6 +100,10 @@ class Inquest {
       if (is_start(record) && record.first_segment == segments.end) {
         note_successor(record, own, silence);
       }
+    }
+    if (silence.death == Death::kKilled && !after_its_end.empty() &&
+        !stayed_away(host, after_its_end.ranges().back().end, silence, is_unheard)) {
+      silence.explained = silence.explained.without(after_its_end);
     }
     silence.is_final =
         silence.is_final || is_unheard || is_unseen_in(segments.end - 1, host, silence);
@@ -117,6 +122,14 @@ class Inquest {
 
   bool is_unseen_in(std::uint32_t segment, std::uint32_t host, const Silence& silence) {
     return silence.explained.contains(segment) || !is_seen(host, silence.death, seen_in(segment));
+  }
+
+  // Otherwise the links that followed a goodbye may be those of a process that left no record.
+  bool stayed_away(std::uint32_t host, std::uint32_t next, const Silence& silence,
+                   bool is_unheard) {
+    if (next >= silence.segments.end) return silence.is_final || is_unheard;
+    return silence.explained.contains(next) ||
+           (seen_in(next).has_roll() && !is_seen(host, silence.death, seen_in(next)));
   }
 
   void note_end(const Incarnation::Previous& end, std::span<const Incarnation> own,

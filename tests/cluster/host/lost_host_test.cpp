@@ -185,6 +185,15 @@ TEST_F(Losses, NorThatOfOneWhichIsItselfReplacedUnderALongSpread) {
   }
 }
 
+TEST_F(Losses, NorWhatOnePlayedJustAfterAGoodbye) {
+  for (int trial = 0; trial < 100; ++trial) {
+    draw_long_run();
+    const Duration at = between(0s, 28s);
+    ASSERT_TRUE(is_gone_only_if_away_and_unfed(
+        {{kMachineStays | kNoNotice, 1, at, 100ms}, {kHostToCollectors, 1, at + kStep, kForGood}}));
+  }
+}
+
 TEST_F(Losses, NorABlockThatTheFeedHadLostOrLostForAll) {
   for (int trial = 0; trial < 150; ++trial) {
     draw_long_run();

@@ -62,7 +62,7 @@ def surely_gone(loss: Loss, segments: range, timeline: Timeline, links: Links) -
         len(loss.faults) == 1
         and loss.has_notice
         and began > 0
-        and _is_calm(timeline, (began, began), loss.faults)
+        and _is_calm(timeline, (began, began + 2 * LINGER_S), loss.faults)
     )
     for segment in segments:
         passage = timeline.passage(segment)
