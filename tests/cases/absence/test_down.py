@@ -290,7 +290,7 @@ def test_a_host_back_on_its_own_disk_proves_its_gap():
     first.at(5)
     cluster.kill("host-2")
     first.wait()
-    cluster.run("second", *options, scenario="segments = 3\n" + STAND).wait()
+    cluster.run("second", *options, "--min-hosts=2", scenario="segments = 3\n" + STAND).wait()
     cluster.start("host-2")
     time.sleep(4)
     late = verdict_of(first.out, "--cluster", cluster.path, "--wait", 10)
