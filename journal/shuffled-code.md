@@ -75,7 +75,7 @@ Its own encoder and elimination reached at most 0.88 of the law in 20 million tr
 
 Phones that lose different packets hardly fail together: over 1,000 shared draws, failures had a mean of 5.7 and a variance of 7.9. Near zero loss the tail costs 256 slots for 250, so dense rows stay there.
 
-This rule, in unsigned 64-bit integers, kept the bound within 0.82 of the law at 150,675 points. That is a grid, and no proof for every pair.
+This rule, in unsigned 64-bit integers, kept the bound within 0.82 of the law at 150,675 points. `rule_survey --step 0.1`, with the tests' evaluator, gives 0.80 at 10,339. Those are grids, and no proof for every pair.
 
     z = ((8000 + K) << 20) * (N - K) / N;  w = 0
     while (w < 5 || (z > 1 << 20 && w < K / 2)) { z = z * K / N; w++; }

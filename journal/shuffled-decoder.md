@@ -63,3 +63,40 @@ Zen 3, as medians of three. Compare a row with the first of its block. Bold ones
 - A block of the hash now starts from zero, and need not wait for the last one's scrambling (d2e9067). On Zen 3 that was level: 26.3 for 26.2.
 - It does not matter when bands give up: at one gain for 4, 12 or 40 unknowns left they were within 1%.
 - A batch of 16 phones costs 1 to 3% more than one of 64, and one of 4 costs 11 to 23% more. A phone alone costs 37 to 57% more.
+
+## Against 0.5.0
+
+The slope of `simulate --threads 1` between two crowds, at 0.5% above the smallest budget, on Zen 3. Versions alternate, and works run side by side. Ours has 200,000 and 1,000,000 outcomes. To save time, 5ec6ec6 has 20,000
+and 220,000 in the first round, and 20,000 and 160,000 in the second. Every verdict was `kept`, and bitrates were within 0.1%.
+
+| Work | 5ec6ec6 | b8be1c1, before bands | 5ec6ec6 again | 7389a55 |
+|---|---|---|---|---|
+| Kestrel Arena | 83.5, 79.2, 83.0 | 27.2, 28.6, 28.7 | 96.4, 103.9, 112.5 | 26.9, 27.5, 26.6 |
+| Tight cell | 34.0, 39.7, 43.0 | 30.5, 32.4, 30.7 | 33.3, 40.0, 37.2 | 33.4, 33.7, 32.9 |
+| Measured venue | 28.9, 31.2, 31.2 | 7.0, 6.9, 6.7 | 28.7, 31.2, 27.5 | 6.4, 5.9, 5.9 |
+| Capped ladder | 272, 272, 288 | 27.4, 29.2, 32.0 | 278, 279, 277 | 26.8, 27.1, 26.7 |
+| Football | 349, 368, 342 | 27.7, 28.0, 25.5 | 341, 360, 361 | 24.1, 27.2, 24.5 |
+| Geometric mean | 95.1, 99.6, 101.8 | 21.3, 22.1, 21.7 | 97.4, 105.4, 102.8 | 20.6, 20.9, 20.2 |
+
+- **The mean is 4.8 to 5.0 times as fast, just short of the goal of 5.** Trust the lower figure: 5ec6ec6's Kestrel rose by a quarter between the rounds, perhaps since another crowd gets another plan.
+- Football is 14.3 to 14.7 times as fast, for a goal of 14. Its worst pair is 13.2.
+- The tight cell gains next to nothing, since 0.5.0 already sent lighter XOR rows there. It is also 9% dearer in the second round than in the first, which its dictated packets do not show. We did not find why.
+- The venue has 316 or 317 slots for 5ec6ec6's 298. That comes from the fix of L75, and not from the code.
+- Four times the bitrate took 131, 140 and 122, which is 4.9 times as much, for a goal of 5.6. That slope is between 60,000 and 260,000 outcomes.
+- The tight cell took 31.9, 33.4 and 31.7 with 1,400 bytes a packet. With 200 bytes it took 92, 92 and 87, where dictated packets take 58. We did not look at that plan.
+
+There is no cliff. Microseconds for each Mbit decoded, as medians of three, with 30 of the 32 vCPUs busy. Neighbours differ by at most 1.25 times, for a goal of 1.3. In single runs they differed by up to 1.48.
+
+| Budget over the smallest | 1 | 1.005 | 1.03 | 1.12 | 1.4 | 2 |
+|---|---|---|---|---|---|---|
+| Kestrel Arena | 11.7 | 9.8 | 11.7 | 9.4 | 9.1 | 8.2 |
+| Tight cell | 13.7 | 13.5 | 13.9 | 12.1 | 10.0 | 8.2 |
+| Measured venue | 7.7 | 8.0 | 7.8 | 7.8 | 8.2 | 6.9 |
+| Capped ladder | 9.7 | 9.8 | 8.7 | 8.5 | 9.2 | 8.6 |
+| Football | 8.3 | 7.9 | 8.2 | 7.7 | 8.5 | 7.5 |
+
+## The roofline
+
+A Kestrel phone hashes 7,100 lines, and its 1,086 multiply-adds are 17,400 lines. With AVX2, four vector units need 2.7 cycles for a line of XXH3, and two loads a cycle need 1 for a term. That is 37,000 cycles, or 15 µs at
+2.45 GHz, with nothing for solving or for dense rows' extra cost. Zen 3 takes 25.4. In a profile with AVX2 on Zen 5, before bands, hashing and XOR rows were 58% of the time, which is about that share. Dense rows were 10%,
+solving and writing programs 16%, copying 4% and finding packets 3%. So the two loops are near their limits, and what is left to gain is spread thin.
