@@ -43,6 +43,9 @@ One test of the planner, which takes 1.8 s without sanitizers, with only the six
 We had thought that edge counters cost next to nothing. But all threads write the same ones. A build without them would be a fifth, so those tests got one core instead.
 At `-O1`, 42% of the time went to calls of `std::array`'s index operator.
 
+With `-O2` and a quicker planner together, 55 long tests under AddressSanitizer used 1,200 CPU seconds for 2,400. Emulated tests gained only 28%, so the planner's longest are still left out there.
+The four tests of `Audit/SlowMotley` set the length of `make test`: they took 273 to 399 s in the run of 430, on about two of their four cores.
+
 ## What did not pay
 
 | Idea | Result |
