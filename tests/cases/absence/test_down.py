@@ -126,8 +126,14 @@ def test_a_kill_before_the_first_batch_is_down():
     """
     enter_namespaces()
     cluster = small_cluster(2, FORTY_PHONES, supervised=False, place=lambda name: "127.136.0.1")
-    cluster.start(*(name for name in cluster.names if name != "host-2")).serving()
+    stall = TMP / "stall"
+    cluster.start(*STORES, prefix=shim(STALL_FLAG=stall)).start().serving()
+    # A run is stored only once its hosts are there. So the last dies while the store takes it.
+    stall.touch()
     run = cluster.run("run", "--segments=9", "--set=deadline_ms=1000", "--wait=15")
+    need(wait_for(lambda: "It is run" in run.said, 30), "the hosts were not mustered")
+    cluster.kill("host-2")
+    stall.unlink()
     need(wait_for(lambda: "the cluster's run" in cluster.log("host-1"), 30), "host-1 got no run")
     if not CONTROL:
         cluster.signal(signal.SIGSTOP, *TOWERS)
