@@ -355,7 +355,7 @@ def test_a_restart_across_the_end_leaves_no_doubt():
     verdict = cluster.fetched("run")
     cluster.tell("run", verdict)
     conclude(
-        not verdict["causes"].get("in_doubt"),
+        not verdict["causes"].get("in_doubt") and not verdict["hosts_gone"],
         f"{verdict['verdict']}; present {verdict['causes']}; {verdict['reasons'][-1:]}",
     )
 
