@@ -87,7 +87,9 @@ Duration Receiver::until_due(std::uint32_t segment, const Schedule& schedule, In
   }
   // A host that stands still has yet to read the older segment in the same row.
   if (segment >= schedule.unsealed + ResultTable::rows_for(scenario_)) return kWaitForSeal;
-  return times.opening(segment) + wave_delay(scenario_, waves_, number_, segment) - time;
+  // A block that is published has opened, so the first wave needs no clock.
+  const Duration delay = wave_delay(scenario_, waves_, number_, segment);
+  return delay == Duration::zero() ? delay : times.opening(segment) + delay - time;
 }
 
 }  // namespace layercast::inline receiver
