@@ -145,8 +145,9 @@ def test_a_freeze_shows_behind_a_slow_link():
         shell(f"ip rule add pref 1 iif {device} table main")
     start([compile_c("delay_line", TMP), "slow", "900000"], TMP / "line.log")
 
-    options = "--segments=10", "--set=plan_ahead=10", "--set=spread_ms=0", "--set=deadline_ms=200"
-    run = cluster.start().air("run", *options, prefix=clock.prefix)
+    options = "--segments=50", "--set=plan_ahead=50", "--set=spread_ms=0", "--set=deadline_ms=200"
+    # A longer segment's head start would outlast the freeze.
+    run = cluster.start().air("run", *options, "--set=segment_ms=200", prefix=clock.prefix)
     run.at(1)
     for address in own:
         shell(f"ip rule add pref 2 to {address} table 5")
@@ -155,7 +156,7 @@ def test_a_freeze_shows_behind_a_slow_link():
     verdict = run.result()
     cluster.tell("run", verdict)
     late = sorted(
-        {row.segment for row in rows("run") if row.layer and not row.absent} & {*range(4, 9)}
+        {row.segment for row in rows("run") if row.layer and not row.absent} & {*range(20, 45)}
     )
     conclude(not late, f"{verdict['verdict']}; late and yet on time: segments {late}")
 
