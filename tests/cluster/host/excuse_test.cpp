@@ -130,7 +130,7 @@ TEST_F(Excuses, AFeedThatHasRecoveredLeavesNoDoubtAboutALaterKill) {
     const Duration mended = failure.from + failure.length;
     // Slots that the towers skipped are lacking until their block ends.
     const bool skips = (failure.parts & (kTowerRuns | kPlans)) != 0;
-    const Duration fed = mended + (skips ? kLead + scenario.times().block_end(0) : 0s);
+    const Duration fed = mended + (skips ? ahead() + scenario.times().block_end(0) : 0s);
     const History history(scenario, hosts,
                           {failure, kill_at(fed + between(500ms, 2s), between(kStep, 2s))});
     for (const auto& [place, outcome] : history.outcomes) {
