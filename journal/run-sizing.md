@@ -114,3 +114,12 @@ one phone that outlasts it, and hosts whose beat could fill half of it. The seco
 Four receivers to a core let the kernel even out late work. Now they would only hold up each other's cohorts, so the default is one. It is rounded up, since
 three cores with two hosts would otherwise carry two cores' crowd. One core in 16 has no receiver, as a place for the other nodes' bursts. That share is reasoned, and
 was not measured against none.
+
+## More slack under cohorts
+
+With cohorts, a crowd really fills its share of the cores. The advice was three quarters of the limit, or 60% of a core. Beside other
+tests, case H2 then missed 6 to 14% of an unstruck host's outcomes in 4 of 44 segments. So in those spells a phone cost up to 1.97 times
+what sizing had measured. Busy siblings of the virtual cores are the likely cause, which we did not prove.
+
+The advice is now three fifths of the limit, or 48% of a core. That costs `--fit` a fifth of its crowd, and the crowds in
+[cohorts.md](cohorts.md) predate it. A crowd at the limit itself still needs a quiet machine.

@@ -120,8 +120,8 @@ class RunCommand : public Command {
   // It refuses instead, unless the user asked for a crowd that fits.
   Scenario smaller_crowd(const Scenario& scenario, const Sizing& sizing) const {
     const char* carrier = cluster_ ? "cluster" : "machine";
-    // With a margin, so that the advice still holds when the cost is measured again.
-    const std::uint32_t phones = round_number(sizing.phones_that_fit * 0.75);
+    // The advice must hold when a neighbour on the same physical core halves the speed.
+    const std::uint32_t phones = round_number(sizing.phones_that_fit * 0.6);
     if (phones < scenario.groups.size()) {
       throw MachineFailure(fmt::format("this {} cannot carry the run: {}. Use {}, or --force",
                                        carrier, sizing.limit, sizing.remedy));
