@@ -95,6 +95,28 @@ There is no cliff. Microseconds for each Mbit decoded, as medians of three, with
 | Capped ladder | 9.7 | 9.8 | 8.7 | 8.5 | 9.2 | 8.6 |
 | Football | 8.3 | 7.9 | 8.2 | 7.7 | 8.5 | 7.5 |
 
+### With GFNI
+
+One run of each at 0f2c5f4 on Zen 5, side by side. That machine was not steady: within a minute, one program took both 17.6 and 27.9. So these neither prove nor refute a goal.
+
+| Work | 5ec6ec6 | Ours | Speed-up | ISA-L 2.32 | Speed-up |
+|---|---|---|---|---|---|
+| Kestrel Arena | 32.2 | 21.6 | 1.5 | 127 | 5.9, for a goal of 6 |
+| Tight cell | 21.8 | 19.9 | 1.1 | 99.5 | 5.0, for a goal of 4 |
+| Measured venue | No verdict, for a cause that we did not look into | 4.4 | | | |
+| Capped ladder | 126 | 24.1 | 5.2 | | |
+| Football | 135 | 20.8 | 6.5, for a goal of 6 | | |
+
+The mean of the four is 2.7, for a goal of 3 over all five. The rivals below shared one core, so they do compare:
+
+| Option | Kestrel | Tight | Venue | Football |
+|---|---|---|---|---|
+| **As it is** | 17.6 | 19.8 | 4.0 | 17.0 |
+| The next phone adds while one hashes | 17.2 | 19.8 | 3.8 | 17.2 |
+| The hash as it was before d2e9067 | 19.8 | 22.6 | 4.2 | 18.8 |
+
+In Kestrel Arena's profile, hashing is 28%, XOR rows 27%, solving and writing programs 17%, copying 5% and finding packets 5%.
+
 ## The roofline
 
 A Kestrel phone hashes 7,100 lines, and its 1,086 multiply-adds are 17,400 lines. With AVX2, four vector units need 2.7 cycles for a line of XXH3, and two loads a cycle need 1 for a term. That is 37,000 cycles, or 15 µs at
