@@ -57,6 +57,29 @@ The last column is our reading of profiles. These were measured by themselves:
 | full-match, and its peak | 1,198, 3,452 | 1,199, 3,452 |
 | Eight modes, and its peak | 437, 507 | 437, 509 |
 
+## Against 5ec6ec6
+
+The questions of `bench/run answers`, on 32 quiet cores of an AMD EPYC without GFNI. The two programs took turns, three
+times. Each cell has the median wall seconds and their range. The gain is that of the law, the estimator, the pool and this search together.
+
+| Question | 5ec6ec6 | CPU | 9c2fa3e | CPU | Ratio | Goal |
+|---|---|---|---|---|---|---|
+| kestrel-arena | 4.51 (4.38 to 4.69) | 6.4 | 0.84 (0.79 to 1.24) | 3.0 | 0.19 | 0.11, missed |
+| Football, in 2,700 slots | 4.58 (4.54 to 4.94) | 9.4 | 1.14 (1.14 to 1.15) | 7.7 | 0.25 | 0.33 |
+| full-match | 12.7 (11.7 to 13.0) | 31.6 | 1.19 (1.16 to 1.32) | 9.6 | 0.09 | 0.14 |
+| Its first 300 segments, refused | 22.2 (20.2 to 23.3) | 144 | 1.55 (1.53 to 1.58) | 15.2 | 0.07 | 0.14 |
+| Seven modes, refused, on four cores | 12.7 (12.1 to 13.0) | 26.4 | 1.82 (1.71 to 1.89) | 6.0 | 0.14 | 10 s |
+| The same with traces | 4.55, once | 10.0 | 2.80 (2.68 to 2.93) | 8.7 | 0.62 | 10 s |
+| tight-cell, `--compare` | 6.14 (5.99 to 6.50) | 15.8 | 1.06 (1.02 to 1.14) | 4.4 | 0.17 | |
+| A sweep of 12 budgets | 2.16 (2.12 to 2.74) | 21.7 | 0.61 (0.57 to 0.65) | 9.4 | 0.28 | |
+| Eight modes, 5,400 segments | 30.3, once | 60.3 | 3.53 (3.46 to 3.71) | 33.6 | 0.12 | |
+| 3,000 spots, refused | Not run | | 9.10 (8.89 to 9.25) | 138 | | |
+
+Kestrel Arena's [longest chain](thread-pool.md) is half a second before any thread has to wake. The goal for seven modes came
+from a scenario that took 139 s. Neither of ours is that slow on 5ec6ec6, so they meet the 10 s and cannot show the ratio of 0.07.
+
+The audit's four slowest tests are no cheaper than before: three took 380 to 580 s of CPU, where they took 440 to 500.
+
 ## What went wrong
 
 - **The first version made the slowest audit twice as slow.** Its scenario has varying sizes, three modes, and a trace
