@@ -17,6 +17,7 @@ class NoFiles : public Attachments {
     files.refuse("no files");
   }
   TraceReplay read_trace(const Setting& trace) override { trace.refuse("no files"); }
+  SeatMap read_seats(const Setting& table) override { table.refuse("no files"); }
 };
 
 Scenario read(std::string_view text) {

@@ -23,6 +23,7 @@ enum class Stream : std::uint64_t {
   kXorRows,
   kShuffle,
   kShuffledRows,
+  kRadioLink,
 };
 
 // SplitMix64 (Steele, Lea and Flood, 2014). Its multiplications make it non-linear over GF(2),

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "core/base/random.h"
+#include "core/channel/radio/seat_link.h"
 
 namespace layercast::inline channel {
 namespace {
@@ -31,6 +32,8 @@ std::size_t TraceReplay::index_at(double placement) const {
 LossModel in_mode(const LossModel& model, std::size_t mode) {
   LossModel result = model;
   result.modes.clear();
+  if (result.radio && mode < result.radio->thresholds_db.size())
+    result.radio->thresholds_db = {result.radio->thresholds_db[mode]};
   if (mode < model.modes.size()) {
     result.extra = model.modes[mode].extra;
     if (const auto& trace = model.modes[mode].trace) result.process = *trace;
@@ -61,13 +64,20 @@ double mean_loss(const LossModel& model, double placement) {
   for (const auto& fades : {model.group_fades, model.cell_fades}) {
     if (fades) loss = either(loss, fades->loss);
   }
+  if (const std::optional<RadioLink>& radio = model.radio)
+    loss = either(loss, SeatLink(*radio, placement, radio->sturdiest_mode()).mean_loss());
   return either(loss, model.extra.at(placement));
 }
 
 LossRange loss_range(const LossModel& model) { return {mean_loss(model, 0), mean_loss(model, 1)}; }
 
 LossModel without_bursts(const LossModel& model) {
-  LossModel plain{IndependentLoss{loss_range(model)}, model.corrupt};
+  // Losses are not linear in the SINR, so no range can stand for them.
+  LossModel rest = model;
+  rest.radio.reset();
+  LossModel plain{IndependentLoss{loss_range(rest)}, model.corrupt};
+  plain.radio = model.radio;
+  if (plain.radio) plain.radio->is_independent = true;
   plain.modes = model.modes;
   if (std::ranges::none_of(model.modes,
                            [](const ModeLoss& mode) { return mode.trace.has_value(); })) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/channel/loss_trace.h"
+#include "core/channel/radio/radio_link.h"
 
 namespace layercast::inline channel {
 
@@ -85,6 +86,8 @@ struct LossModel {
   LossRange extra;
   // Empty, or one for each of the scenario's modes. They take effect through in_mode().
   std::vector<ModeLoss> modes;
+  // Never beside a trace.
+  std::optional<RadioLink> radio;
 };
 
 // The channel that packets of one mode go through. It has no `modes` of its own.
@@ -97,7 +100,8 @@ std::vector<double> spot_edges(const LossModel& model);
 // Where a phone stands in its group's loss ranges: uniform in [0, 1), with 0 the best seat.
 double placement(std::uint64_t seed, std::uint32_t phone);
 
-// Of all the parts together, but for `modes`. Corruption is no loss.
+// Of all the parts together, but for `modes`, and with `radio` in its sturdiest mode. Corruption is
+// no loss.
 double mean_loss(const LossModel& model, double placement);
 
 // The mean losses of the group's best and worst phones.

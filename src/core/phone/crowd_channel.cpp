@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "core/channel/radio/seat_link.h"
+
 namespace layercast::inline phone {
 namespace {
 
@@ -103,6 +105,7 @@ void CrowdChannel::draw_own_losses(const Source& source, std::uint32_t phone, do
   const LossModel& model = *source.model;
   const Random random(Stream::kLosses, {scenario_.seed, phone, source.number});
   sampler_.draw(model.process, place, random, segment_, lost);
+  if (model.radio) add_radio_losses(*model.radio, phone, place, lost);
   if (model.modes.empty() && model.extra.worst == 0) return;
   replay_mode_traces(model, random, place, lost);
   add_extra_losses(model,
@@ -141,6 +144,21 @@ void CrowdChannel::add_extra_losses(const LossModel& model, const Random& random
         add_in(slots, model.modes[mode].extra);
       }
     }
+  }
+}
+
+void CrowdChannel::add_radio_losses(const RadioLink& radio, std::uint32_t phone, double place,
+                                    SlotWords lost) const {
+  const Random random(Stream::kRadioLink, {scenario_.seed, phone});
+  const double start_ms = segment_ * timeline().frame().segment_ms;
+  for (std::size_t mode = 0; mode < slots_by_mode_.size(); ++mode) {
+    if (std::ranges::all_of(slots_by_mode_[mode], std::logical_not())) continue;
+    const auto lose = [&](std::uint32_t begin, std::uint32_t end) {
+      for_each_word(begin, end, [&](std::size_t word, std::uint64_t mask) {
+        lost[word] |= mask & slots_in_mode(mode, word);
+      });
+    };
+    SeatLink(radio, place, mode).draw(random, start_ms, sampler_.times().starts(), std::cref(lose));
   }
 }
 

@@ -58,6 +58,8 @@ class CrowdChannel {
                           SlotWords lost);
   void add_extra_losses(const LossModel& model, const Random& random, double place,
                         SlotWords lost) const;
+  void add_radio_losses(const RadioLink& radio, std::uint32_t phone, double place,
+                        SlotWords lost) const;
   // Adds what `mark_lost` loses within a source's slots.
   void add(const Source& source, SlotWords lost, const auto& mark_lost);
   std::uint64_t slots_in_mode(std::size_t mode, std::size_t word) const;

@@ -22,7 +22,8 @@ class Overlay {
   Overlay(const Scenario& scenario, const Group& group)
       : scenario_(scenario), coverage_(group.coverage), sum_(group.loss) {
     sum_.modes.resize(scenario.modes.size());
-    if (claim_of(sum_.process) == kMeasured || has_mode_traces()) measured_ = &group.loss.process;
+    if (claim_of(sum_.process) == kMeasured || has_mode_traces() || sum_.radio)
+      measured_ = &group.loss.process;
   }
 
   void add(const LossModel& more) {
@@ -68,7 +69,8 @@ class Overlay {
   }
 
   void add_process(LossProcess process, const LossProcess* origin) {
-    if (claim_of(process) > claim_of(sum_.process) && !has_mode_traces()) {
+    const bool has_room = !has_mode_traces() && (!sum_.radio || claim_of(process) != kMeasured);
+    if (claim_of(process) > claim_of(sum_.process) && has_room) {
       if (claim_of(process) == kMeasured) measured_ = origin;
       std::swap(process, sum_.process);
     }

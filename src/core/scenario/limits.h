@@ -30,6 +30,10 @@ inline constexpr std::size_t kMaxSizeRows = 100'000;
 inline constexpr std::size_t kMaxTraceFiles = 10'000;
 // Of all traces together.
 inline constexpr std::uint32_t kMaxTracePackets = 10'000'000;
+// Of one group.
+inline constexpr std::size_t kMaxSeats = 250'000;
+// On either side of 0.
+inline constexpr double kMaxSinrDb = 80;
 inline constexpr double kMinIntervalMs = 0.001;
 inline constexpr double kMaxIntervalMs = 60'000;
 

@@ -1,8 +1,10 @@
 #include "core/scenario/run_settings.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "core/base/bytes.h"
+#include "core/channel/radio/propagation.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/schema/schema.h"
 
@@ -60,12 +62,28 @@ Json document_of(const SharedFades& fades) {
   return {{"loss", fades.loss}, {"burst_ms", fades.burst_ms}};
 }
 
+Json keys_of(const RadioLink& radio) {
+  const std::vector<double>& seats = radio.seats->sinr_db;
+  const SlowDrift& drift = radio.propagation->drift();
+  Json table{{"fading", false}, {"drift_db", drift.deviation_db}, {"drift_s", drift.every_s}};
+  if (radio.seats->is_range) {
+    table["sinr_db"] = Json::array({seats.back(), seats.front()});
+  } else {
+    table["sinr_db"]["seats"] = seats;
+  }
+  if (const std::optional<Fading>& fading = radio.propagation->fading())
+    table["fading"] = {{"doppler_hz", fading->doppler_hz}, {"rician_k", fading->rician_k}};
+  if (radio.is_independent) table["independent"] = true;
+  return table;
+}
+
 // All but the cell's fades.
 Json keys_of(const LossModel& model, const std::vector<Mode>& modes) {
   Json table{{"corrupt", model.corrupt}};
   if (!has_trace_for_each_mode(model)) {
     table.update(std::visit([](const auto& process) { return keys_of(process); }, model.process));
   }
+  if (model.radio) table.update(keys_of(*model.radio));
   if (model.group_fades) table["shared_fades"] = document_of(*model.group_fades);
   for (std::size_t mode = 0; mode < model.modes.size(); ++mode) {
     const auto& [extra, trace] = model.modes[mode];
@@ -148,8 +166,9 @@ Json document_of(const Scenario& scenario) {
              {"coding", document_of(scenario.coding, scenario.modes)}};
   if (scenario.spread_ms) table["spread_ms"] = *scenario.spread_ms;
   if (scenario.modes.empty()) table["packet_bytes"] = scenario.packet_bytes;
-  for (const auto& [name, packet_bytes] : scenario.modes) {
-    table["mode"].push_back({{"name", name}, {"packet_bytes", packet_bytes}});
+  for (const Mode& mode : scenario.modes) {
+    table["mode"].push_back({{"name", mode.name}, {"packet_bytes", mode.packet_bytes}});
+    if (mode.sinr_db) table["mode"].back()["sinr_db"] = *mode.sinr_db;
   }
   if (const auto& fades = scenario.groups.front().loss.cell_fades) {
     table["shared_fades"] = document_of(*fades);
@@ -186,6 +205,14 @@ class StoredAttachments : public Attachments {
       replay.spots.push_back(std::make_shared<const LossTrace>(read_spot(spot)));
     }
     return replay;
+  }
+
+  SeatMap read_seats(const Setting& table) override {
+    SeatMap map;
+    for (const Setting& seat : table["seats"].list(kMaxSeats))
+      map.sinr_db.push_back(seat.number(kSinrDb));
+    if (!std::ranges::is_sorted(map.sinr_db, std::greater())) table.refuse("is out of order");
+    return map;
   }
 
   bool are_stored() const override { return true; }

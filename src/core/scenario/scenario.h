@@ -50,6 +50,8 @@ struct Coding {
 struct Mode {
   std::string name;
   std::uint32_t packet_bytes = 0;
+  // The SINR for 10% BLER without fading.
+  std::optional<double> sinr_db;
 };
 
 // Who is promised the target: each judged phone, or only a group's share of outcomes.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/base/portable_math.h"
 #include "core/channel/two_state_chain.h"
 #include "results/tally/event_costs.h"
 
@@ -42,13 +43,22 @@ double own_fade_ms(const Scenario& scenario, const LossProcess& process) {
   return chain->is_memoryless() ? 0 : std::min(unit_ms / chain->forget_rate, run_ms);
 }
 
+// The time over which the fading and the drift of the worst judged seat are alike.
+double radio_fade_ms(const Scenario& scenario, const Group& group) {
+  const std::optional<RadioLink>& radio = group.loss.radio;
+  const double memory = radio ? radio->memory(group.coverage, scenario.segment_ms) : 0;
+  if (memory == 0) return 0;
+  return scenario.segment_ms / std::max(-portable_log(memory), 1.0 / scenario.segments);
+}
+
 }  // namespace
 
 Correlation correlation_of(const Scenario& scenario, std::size_t index) {
   if (scenario.channel_restarts) return {};
   const Group& group = scenario.groups[index];
   double shared_ms = shared_fade_ms(group.loss);
-  double own_ms = own_fade_ms(scenario, group.loss.process);
+  double own_ms =
+      std::max(own_fade_ms(scenario, group.loss.process), radio_fade_ms(scenario, group));
   // RareMisses has better knowledge of what the group's trace may cost.
   double unseen_own_ms = std::holds_alternative<TraceReplay>(group.loss.process) ? 0 : own_ms;
   for (const ChannelEvent& event : scenario.events) {

@@ -49,7 +49,8 @@ double repeat_of(const Timeline& timeline, const Broadcast& broadcast,
 
 // The most that one of the phone's chains remembers of the segment before.
 double memory_over_frame(const FrameTiming& frame, const PhoneModel& phone) {
-  double most = 0;
+  const std::optional<RadioLink>& radio = phone.loss->radio;
+  double most = radio ? radio->memory(phone.placement, frame.segment_ms) : 0;
   for (const std::optional<TwoStateChain>& chain : PhoneChannel(phone, 0).chains) {
     if (!chain || chain->is_memoryless()) continue;
     most = std::max(most, std::abs(chain->memory(chain->units_in(frame.slots, frame.segment_ms))));

@@ -198,7 +198,7 @@ Reach reach_at(const Broadcast& broadcast, const PhoneModel& phone, std::uint32_
       phases_of(broadcast.slots, phone,
                 static_cast<std::size_t>(std::ceil(kPhasesInAll * phone.phases)), sampling.key);
   Sampling scaled = sampling;
-  if (PhoneChannel(phone, 0).trace) scaled.batches *= kForTraces;
+  if (PhoneChannel(phone, 0).is_only_sampled()) scaled.batches *= kForTraces;
   scaled.batches = batches_for(broadcast.slots, scaled.batches / phases.phones.size(), 2);
   scaled.rarity = std::max(scaled.rarity, kSmallChance);
   Reach mean = mean_over(broadcast, phases.phones, [&](std::size_t index) {

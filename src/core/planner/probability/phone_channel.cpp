@@ -50,6 +50,7 @@ PhoneChannel::PhoneChannel(const PhoneModel& phone, std::uint8_t mode)
       its != nullptr && its->trace ? &*its->trace : std::get_if<TraceReplay>(&model.process);
   chains = {replay != nullptr ? std::nullopt : chain_of(model.process, phone.placement),
             shared_chain(model.group_fades), shared_chain(model.cell_fades)};
+  if (model.radio) radio.emplace(*model.radio, phone.placement, mode);
   independent_loss = (its != nullptr ? its->extra : model.extra).at(phone.placement);
   if (replay != nullptr) {
     trace = replay->spots[replay->index_at(phone.placement)];
@@ -58,6 +59,7 @@ PhoneChannel::PhoneChannel(const PhoneModel& phone, std::uint8_t mode)
 }
 
 bool PhoneChannel::is_memoryless() const {
+  if (radio && !radio->is_memoryless()) return false;
   return !trace && std::ranges::all_of(chains, [](const std::optional<TwoStateChain>& chain) {
     return !chain || chain->is_memoryless();
   });

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "core/channel/radio/seat_link.h"
 #include "core/channel/two_state_chain.h"
 #include "core/timeline/timeline.h"
 
@@ -60,11 +61,15 @@ struct PhoneChannel {
 
   // Whether the slots' fates are independent of each other.
   bool is_memoryless() const;
+  // Whether it has a trace or a drift, which no recursion follows and whose paths cannot lean.
+  bool is_only_sampled() const { return trace || (radio && radio->drifts()); }
   // Whether the slot is lost to the blur of the phase.
   bool blurs(const UsedSlots& slots, std::uint32_t slot) const;
 
   // The phone's own, its group's and the cell's.
   std::array<std::optional<TwoStateChain>, kChains> chains;
+  // Apart from those, because it differs from mode to mode.
+  std::optional<SeatLink> radio;
   std::shared_ptr<const LossTrace> trace;
   double trace_interval_ms = 0;
   double independent_loss = 0;

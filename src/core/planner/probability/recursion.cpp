@@ -32,6 +32,10 @@ class Distribution {
     for (const std::optional<TwoStateChain>& chain : channel.chains) {
       if (chain) add(*chain, ChainMemory(*chain, channel.phase, slots), shares);
     }
+    if (channel.radio) {
+      const TwoStateChain chain = channel.radio->chain();
+      add(chain, ChainMemory(chain, channel.phase, slots), shares);
+    }
     cells_.resize(stride_ * passes_.size());
     for (std::size_t state = 0; state < passes_.size(); ++state)
       row(state)[lacking] = shares[state];
@@ -183,7 +187,7 @@ std::optional<double> exact_failure(const PhoneChannel& channel, const UsedSlots
   const std::size_t packets = layer.slots.size();
   if (sources == 0) return 0;
   if (packets < sources) return 1;
-  if (channel.trace) return std::nullopt;
+  if (channel.is_only_sampled()) return std::nullopt;
 
   const bool by_law = layer.allocation.code.shuffled;
   Distribution<double> distribution(channel, slots, by_law ? sources + kLawSpare : sources);
@@ -213,7 +217,7 @@ std::vector<double> exact_counts(const PhoneChannel& channel, const UsedSlots& s
   constexpr std::uint32_t kMostInFades = 4096;
   constexpr std::uint32_t kMost = 20'000;
   const std::uint32_t packets = slots.size();
-  if (channel.trace || (packets > kMost && !however_slow)) return {};
+  if (channel.is_only_sampled() || (packets > kMost && !however_slow)) return {};
   Distribution<float> distribution(channel, slots, packets + 1);
   if (packets > kMostInFades && !however_slow &&
       distribution.memory(packets / 3, packets / 3 + 1) > kSharedFadeMemory)

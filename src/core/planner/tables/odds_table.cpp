@@ -32,8 +32,9 @@ constexpr std::size_t kSteps = step_below(kMaxBudget) + 2;
 
 // For each count, the chance of hearing just so many of the slots.
 std::vector<double> sampled_counts(const UsedSlots& slots, const Lane& lane, std::uint8_t mode) {
-  // A trace's paths cannot lean, so it takes enough of them to see a hundred failures.
-  const double wanted = PhoneChannel(lane.phone, mode).trace ? 100 / lane.rarity / kLanes : 8;
+  // Where paths cannot lean, it takes enough of them to see a hundred failures.
+  const double wanted =
+      PhoneChannel(lane.phone, mode).is_only_sampled() ? 100 / lane.rarity / kLanes : 8;
   const std::size_t batches =
       batches_for(slots, static_cast<std::size_t>(std::clamp(wanted, 4.0, 32.0)), 2);
   std::vector<std::uint32_t> all(slots.size());

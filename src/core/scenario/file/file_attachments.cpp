@@ -9,6 +9,7 @@
 #include "core/scenario/file/trace_spots.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/source.h"
+#include "core/scenario/tables/seats.h"
 #include "core/scenario/tables/table.h"
 #include "core/scenario/wording.h"
 
@@ -158,6 +159,16 @@ TraceReplay FileAttachments::read_trace(const Setting& trace) {
     trace.refuse("takes the traces past the limit of " + counted(kMaxTracePackets, "packet"));
   }
   return replay;
+}
+
+SeatMap FileAttachments::read_seats(const Setting& table) {
+  table.allow_only({"file", "column"});
+  const Path file = directory_ / table["file"].text();
+  std::optional<std::string> column;
+  if (table["column"]) column = column_name(table["column"]);
+  return read_for(table, [&] {
+    return read_seats_table({inputs_.read(file, kMaxTableFileBytes), file, notes_}, column);
+  });
 }
 
 }  // namespace layercast::inline scenario

@@ -20,6 +20,7 @@ class FileAttachments : public Attachments {
                                      std::uint32_t segment_ms) override;
   Video read_files(const Setting& files, std::optional<std::uint32_t> segments) override;
   TraceReplay read_trace(const Setting& trace) override;
+  SeatMap read_seats(const Setting& table) override;
 
  private:
   Video measure_files(const Setting& files, std::optional<std::uint32_t> segments) const;

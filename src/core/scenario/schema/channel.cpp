@@ -110,7 +110,12 @@ LossModel read_channel(const Setting& table, std::vector<std::string_view> other
   LossModel model{.process = process.value_or(IndependentLoss{}),
                   .corrupt = table["corrupt"] ? table["corrupt"].number(kChance) : 0,
                   .group_fades = read_shared_fades(table["shared_fades"]),
-                  .modes = read_mode_losses(table, scenario, attachments)};
+                  .modes = read_mode_losses(table, scenario, attachments),
+                  .radio = read_radio_link(table, scenario, attachments)};
+  if (model.radio) {
+    model.modes.resize(scenario.modes.size());
+    return model;
+  }
 
   if (const Setting traces = table["mode_trace"]) {
     const std::optional<std::string_view> source = table.at_most_one_of(kLossSources);

@@ -11,6 +11,7 @@ namespace {
 LossModel read_group_channel(const Setting& document, const Setting& table,
                              const Scenario& scenario, Attachments& attachments) {
   std::vector<std::string_view> keys{"name", "phones", "target_layer", "coverage"};
+  keys.insert(keys.end(), kRadioKeys.begin(), kRadioKeys.end());
   if (attachments.are_stored()) keys.emplace_back("assumed");
   LossModel model = read_channel(table, keys, scenario, attachments);
   model.cell_fades = read_shared_fades(document["shared_fades"]);
@@ -19,7 +20,9 @@ LossModel read_group_channel(const Setting& document, const Setting& table,
 
 // Only stored settings have this table. It holds the whole model, with the cell's part.
 LossModel read_assumed(const Setting& table, const Scenario& scenario, Attachments& attachments) {
-  LossModel model = read_channel(table, {"cell_fades"}, scenario, attachments);
+  std::vector<std::string_view> keys{"cell_fades", "independent"};
+  keys.insert(keys.end(), kRadioKeys.begin(), kRadioKeys.end());
+  LossModel model = read_channel(table, keys, scenario, attachments);
   model.cell_fades = read_shared_fades(table["cell_fades"]);
   return model;
 }

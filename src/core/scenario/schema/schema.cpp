@@ -30,11 +30,12 @@ void read_modes(const Setting& document, Scenario& scenario) {
     document["packet_bytes"].refuse("conflicts with [[mode]], where each mode gives its own");
   }
   for (const Setting& table : document["mode"].list(kMaxModes)) {
-    table.allow_only({"name", "packet_bytes"});
+    table.allow_only({"name", "packet_bytes", "sinr_db"});
     Mode mode{read_item_name(table["name"]), table["packet_bytes"].whole(1, kMaxPacketBytes)};
     if (std::ranges::find(scenario.modes, mode.name, &Mode::name) != scenario.modes.end()) {
       table["name"].refuse("an earlier mode has this name too");
     }
+    if (table["sinr_db"]) mode.sinr_db = table["sinr_db"].number(kSinrDb);
     scenario.modes.push_back(std::move(mode));
   }
   scenario.packet_bytes = std::ranges::max(scenario.modes, {}, &Mode::packet_bytes).packet_bytes;

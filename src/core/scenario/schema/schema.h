@@ -19,6 +19,7 @@ inline constexpr std::array<std::string_view, 4> kFaultNames{"kill", "restart", 
 inline constexpr std::array<std::string_view, 2> kProtectNames{"worst-phone", "group"};
 
 inline constexpr Bounds kIntervalsMs{kMinIntervalMs, kMaxIntervalMs};
+inline constexpr Bounds kSinrDb{-kMaxSinrDb, kMaxSinrDb};
 
 // A table may have only one key from each of these sets.
 inline constexpr std::array<std::string_view, 4> kVideoSources{"layer_kbps", "layer_packets",
@@ -27,7 +28,7 @@ inline constexpr std::array<std::string_view, 3> kLossSources{"loss", "gilbert_e
 inline constexpr std::array<std::string_view, 4> kBurstSources{"burst_ms", "burst_packets",
                                                                "gilbert_elliott", "trace"};
 
-// Reads the three values that stand for bulky data. A scenario file names other files there,
+// Reads the four values that stand for bulky data. A scenario file names other files there,
 // and stored settings hold the data itself.
 class Attachments {
  public:
@@ -37,6 +38,7 @@ class Attachments {
   // Without `segments`, all that there are.
   virtual Video read_files(const Setting& files, std::optional<std::uint32_t> segments) = 0;
   virtual TraceReplay read_trace(const Setting& trace) = 0;
+  virtual SeatMap read_seats(const Setting& table) = 0;
   // Stored settings also have keys that only Layercast writes.
   virtual bool are_stored() const { return false; }
 };
@@ -60,6 +62,11 @@ ChannelEvent read_event(const Setting& table, const Scenario& scenario, Attachme
 LossModel read_channel(const Setting& table, std::vector<std::string_view> other_keys,
                        const Scenario& scenario, Attachments& attachments);
 std::optional<SharedFades> read_shared_fades(const Setting& table);
+// Only a group has these keys.
+inline constexpr std::array<std::string_view, 4> kRadioKeys{"sinr_db", "fading", "drift_db",
+                                                            "drift_s"};
+std::optional<RadioLink> read_radio_link(const Setting& table, const Scenario& scenario,
+                                         Attachments& attachments);
 
 // Then the model's own process is the first mode's trace, and is not written.
 bool has_trace_for_each_mode(const LossModel& model);

@@ -1,0 +1,39 @@
+#include "core/channel/radio/radio_link.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/channel/radio/seat_link.h"
+
+namespace layercast::inline channel {
+
+std::size_t SeatMap::index_at(double placement) const {
+  constexpr double kRounding = 1e-9;
+  const auto count = static_cast<double>(sinr_db.size());
+  const double seat = std::clamp(std::ceil(placement * count - kRounding), 1.0, count);
+  return static_cast<std::size_t>(seat) - 1;
+}
+
+double SeatMap::at(double placement) const {
+  return is_range ? std::lerp(sinr_db.front(), sinr_db.back(), placement)
+                  : sinr_db[index_at(placement)];
+}
+
+std::size_t RadioLink::sturdiest_mode() const {
+  return std::ranges::min_element(thresholds_db) - thresholds_db.begin();
+}
+
+double RadioLink::memory(double placement, double ms) const {
+  double most = 0;
+  for (std::size_t mode = 0; mode < thresholds_db.size(); ++mode) {
+    const SeatLink link(*this, placement, mode);
+    if (const TwoStateChain chain = link.chain(); !chain.is_memoryless())
+      most = std::max(most, chain.memory(ms));
+    // A drift that lasts n stretches multiplies a long sum's variance by n, as this ratio does.
+    const double stretches = 1000 * propagation->drift().every_s / ms;
+    if (link.drifts()) most = std::max(most, (stretches - 1) / (stretches + 1));
+  }
+  return most;
+}
+
+}  // namespace layercast::inline channel

@@ -1,0 +1,42 @@
+// The part of a group's channel that follows from its seats' SINR.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+namespace layercast::inline channel {
+
+class Propagation;
+
+struct SeatMap {
+  // A seat has the placements above its share's start, up to and with its end. So the seat at a
+  // group's coverage is the worst that a judged phone can have.
+  std::size_t index_at(double placement) const;
+  double at(double placement) const;
+
+  // Each seat's mean, the best first. Never empty.
+  std::vector<double> sinr_db;
+  // Whether the phones lie evenly in dB between the first and the last instead.
+  bool is_range = false;
+  // Each seat's line in its file. A run does not store them.
+  std::vector<std::uint32_t> lines;
+};
+
+struct RadioLink {
+  // The mode that loses least. It loses a slot only when all others would.
+  std::size_t sturdiest_mode() const;
+  // About the most that a phone's losses in any mode are correlated from one stretch of this
+  // length to the next, as the ratio of a geometric series.
+  double memory(double placement, double ms) const;
+
+  std::shared_ptr<const SeatMap> seats;
+  std::shared_ptr<const Propagation> propagation;
+  // Each mode's SINR for 10% BLER. A single one stands for all modes.
+  std::vector<double> thresholds_db;
+  // Only as an assumption: each slot is lost by itself, with the seat's mean loss.
+  bool is_independent = false;
+};
+
+}  // namespace layercast::inline channel

@@ -1,0 +1,73 @@
+// A group's `sinr_db`, and the keys that go with it.
+#include <algorithm>
+#include <memory>
+
+#include "core/channel/radio/propagation.h"
+#include "core/scenario/schema/schema.h"
+#include "core/scenario/wording.h"
+
+namespace layercast::inline scenario {
+namespace {
+
+SeatMap read_seat_map(const Setting& sinr, Attachments& attachments) {
+  if (sinr.is_table()) return attachments.read_seats(sinr);
+  const std::vector<Setting> ends = sinr.list(2);
+  const double worst = ends.front().number(kSinrDb);
+  const double best = ends.back().number(kSinrDb);
+  if (worst > best) sinr.refuse("must give the lower SINR first");
+  return {.sinr_db = {best, worst}, .is_range = true};
+}
+
+std::optional<Fading> read_fading(const Setting& table) {
+  if (!table.is_table()) {
+    if (table && !table.is_list() && table.word() == "false") return std::nullopt;
+    table.refuse("with sinr_db, it must be a table such as { doppler_hz = 2 }, or false for none");
+  }
+  table.allow_only({"doppler_hz", "rician_k"});
+  Fading fading{.doppler_hz = table["doppler_hz"].number({0.001, 10'000})};
+  if (table["rician_k"]) fading.rician_k = table["rician_k"].number({0, 100});
+  return fading;
+}
+
+SlowDrift read_drift(const Setting& table) {
+  SlowDrift drift;
+  if (table["drift_db"]) drift.deviation_db = table["drift_db"].number({0, 20});
+  if (const Setting every = table["drift_s"]) {
+    if (!table["drift_db"]) every.refuse("needs drift_db beside it");
+    drift.every_s = every.number({0.1, kLongestRunS});
+  }
+  return drift;
+}
+
+std::vector<double> read_thresholds(const Setting& sinr, const Scenario& scenario) {
+  if (scenario.modes.empty()) sinr.refuse("needs modes, each with its own sinr_db for 10% BLER");
+  std::vector<double> thresholds;
+  for (const Mode& mode : scenario.modes) {
+    if (!mode.sinr_db)
+      sinr.refuse("the mode " + in_quotes(mode.name) + " needs its own sinr_db for 10% BLER");
+    thresholds.push_back(*mode.sinr_db);
+  }
+  return thresholds;
+}
+
+}  // namespace
+
+std::optional<RadioLink> read_radio_link(const Setting& table, const Scenario& scenario,
+                                         Attachments& attachments) {
+  const Setting sinr = table["sinr_db"];
+  if (!sinr) {
+    for (const std::string_view key : kRadioKeys) {
+      if (table[key]) table[key].refuse("needs sinr_db beside it");
+    }
+    return std::nullopt;
+  }
+  for (const char* key : {"trace", "mode_trace"}) {
+    if (table[key]) table[key].refuse("conflicts with sinr_db; keep one of them");
+  }
+  return RadioLink{
+      std::make_shared<const SeatMap>(read_seat_map(sinr, attachments)),
+      std::make_shared<const Propagation>(read_fading(table["fading"]), read_drift(table)),
+      read_thresholds(sinr, scenario), table["independent"] && table["independent"].flag()};
+}
+
+}  // namespace layercast::inline scenario
