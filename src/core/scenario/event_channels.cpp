@@ -69,6 +69,7 @@ class Overlay {
   }
 
   void add_process(LossProcess process, const LossProcess* origin) {
+    // The planner follows no trace beside a radio link, and `measured_` already names that link.
     const bool has_room = !has_mode_traces() && (!sum_.radio || claim_of(process) != kMeasured);
     if (claim_of(process) > claim_of(sum_.process) && has_room) {
       if (claim_of(process) == kMeasured) measured_ = origin;

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <functional>
 
+#include "core/scenario/tables/cut_off.h"
+
 namespace layercast::inline scenario {
 namespace {
 
@@ -33,6 +35,7 @@ SeatMap read_seats_table(const TableFile& file, const std::optional<std::string>
   if (!name && table.unread.size() != 1)
     table.ask("has several columns", "Name the one with the SINR in `column`.");
   const std::size_t column = table.read(name ? *name : table.name_of(table.unread.front()));
+  refuse_cut_number(table, {&column, 1});
 
   std::vector<SeatRow> seats;
   std::size_t empty = 0;
