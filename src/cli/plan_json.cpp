@@ -57,8 +57,10 @@ Json headroom_json(const Headroom& room) {
   Json hopeless = Json::array();
   if (room.no_loss_will_do) hopeless.push_back("loss");
   if (room.no_fades_will_do) hopeless.push_back("burst_ms");
+  if (room.no_sinr_will_do) hopeless.push_back("sinr_db");
   return {{"loss", or_null(room.loss)},
           {"burst_ms", or_null(room.burst_ms)},
+          {"sinr_db", or_null(room.sinr_db)},
           {"none_will_do", hopeless}};
 }
 

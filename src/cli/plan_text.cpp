@@ -232,6 +232,20 @@ void print_headroom(const PlanReport& report) {
   print_table(rows);
 }
 
+void print_sinr_headroom(const PlanReport& report) {
+  std::vector<Row> rows{{"Group", "dB"}};
+  for (std::size_t index = 0; index < report.headrooms.size(); ++index) {
+    const Headroom& room = report.headrooms[index];
+    if (!room.sinr_db && !room.no_sinr_will_do) continue;
+    rows.push_back({report.scenario.groups[index].name,
+                    room.sinr_db ? fmt::format("{:.1f}", *room.sinr_db) : "none will do"});
+  }
+  if (rows.size() == 1) return;
+  fmt::print("\nThis plan keeps a group at {} if the SINR of all its seats falls by up to:\n",
+             exact_percent(report.scenario.promise));
+  print_table(rows);
+}
+
 void print_video_headroom(const PlanReport& report) {
   if (!report.video_headroom) return;
   fmt::print(
@@ -360,6 +374,7 @@ void print_plan_text(const PlanReport& report) {
         counted(report.scenario.events.size(), "event"));
   }
   print_headroom(report);
+  print_sinr_headroom(report);
   print_video_headroom(report);
   if (!report.comparison.empty()) print_comparison(report);
 }

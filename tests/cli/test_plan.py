@@ -84,7 +84,8 @@ def test_a_group_that_no_loss_can_save_has_no_headroom(layercast: Program, tmp_p
     words = ("plan", write_scenario(tmp_path, TWO_MODES), "--best-effort")
     near, far = (group["headroom"] for group in layercast.json(*words)["groups"])
     assert near["loss"] > 0.02 and near["none_will_do"] == []
-    assert far == {"loss": None, "burst_ms": None, "none_will_do": ["loss", "burst_ms"]}
+    assert far.pop("none_will_do") == ["loss", "burst_ms"]
+    assert far == {"loss": None, "burst_ms": None, "sinr_db": None}
     assert "far none will do none will do" in " ".join(layercast(*words).stdout.split())
 
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <memory>
 #include <numeric>
 
 #include "core/base/parallel.h"
@@ -122,11 +123,9 @@ bool keeps_promise(const Scenario& scenario, const Broadcast& broadcast, const G
   return is_rare(sum(most));
 }
 
-using Keeps = std::function<bool(const Group&)>;
-
 class HeadroomSearch {
  public:
-  HeadroomSearch(const Scenario& scenario, const Group& group, const Keeps& keeps)
+  HeadroomSearch(const Scenario& scenario, const Group& group, const PromiseCheck& keeps)
       : scenario_(scenario), group_(group), keeps_(keeps) {}
 
   void find_loss(Headroom& room) const {
@@ -174,6 +173,21 @@ class HeadroomSearch {
     if (now_ms > 0 && factor && *factor < kLongestFadesTried) room.burst_ms = now_ms * *factor;
   }
 
+  void find_sinr(Headroom& room) const {
+    constexpr double kStepsInDb = 10;
+    constexpr std::int64_t kMostSteps = 2048;
+    if (!group_.loss.radio) return;
+    const RadioLink& radio = *group_.loss.radio;
+    const std::int64_t steps = last_for_which(-kMostSteps, kMostSteps, [&](std::int64_t fall) {
+      LossModel changed = group_.loss;
+      for (double& threshold : changed.radio.emplace(radio).thresholds_db)
+        threshold += static_cast<double>(fall) / kStepsInDb;
+      return keeps_promise(changed);
+    });
+    room.no_sinr_will_do = steps == -kMostSteps;
+    if (!room.no_sinr_will_do) room.sinr_db = static_cast<double>(steps) / kStepsInDb;
+  }
+
  private:
   // As a factor on the model's. Very long fades are rare, and may cost less than shorter ones, so
   // it steps up to the first length that fails.
@@ -194,42 +208,59 @@ class HeadroomSearch {
 
   const Scenario& scenario_;
   const Group& group_;
-  const Keeps& keeps_;
+  const PromiseCheck& keeps_;
 };
 
-std::vector<Headroom> headroom_by(const Scenario& scenario, std::size_t slots, const Keeps& keeps) {
+std::vector<Headroom> headroom_by(const Scenario& scenario, std::size_t slots,
+                                  const PromiseCheck& keeps) {
   std::vector<Headroom> headrooms(scenario.groups.size());
-  in_parallel(2 * headrooms.size(), threads_for(slots), [&](std::size_t turn) {
-    Group group = scenario.groups[turn / 2];
+  in_parallel(3 * headrooms.size(), threads_for(slots), [&](std::size_t turn) {
+    Group group = scenario.groups[turn / 3];
     if (group.target_layer == 0) return;
     group.loss = with_bad_state_worse(group.loss);
     const HeadroomSearch search(scenario, group, keeps);
-    turn % 2 == 0 ? search.find_loss(headrooms[turn / 2]) : search.find_fades(headrooms[turn / 2]);
+    Headroom& room = headrooms[turn / 3];
+    if (turn % 3 == 0) search.find_loss(room);
+    if (turn % 3 == 1) search.find_fades(room);
+    if (turn % 3 == 2) search.find_sinr(room);
   });
   return headrooms;
 }
 
-}  // namespace
-
-std::vector<Headroom> headroom(const Scenario& scenario, const Allocation& allocation) {
-  const Broadcast broadcast(scenario.timeline(), allocation);
-  return headroom_by(scenario, broadcast.slots.size(),
-                     [&](const Group& group) { return keeps_promise(scenario, broadcast, group); });
+PromiseCheck check_of(const Scenario& scenario, Broadcast sent) {
+  return [&scenario, broadcast = std::move(sent)](const Group& group) {
+    return keeps_promise(scenario, broadcast, group);
+  };
 }
 
-std::vector<Headroom> headroom(const Planner& planner) {
+}  // namespace
+
+PromiseCheck promise_check(const Planner& planner) {
   constexpr std::size_t kPicks = 64;
   const Scenario& scenario = planner.scenario();
   const PlannedRun& run = planner.memory().run();
-  if (run.is_steady())
-    return headroom(scenario, planner.memory().allocation(run.classes().front().sizes));
-  const PlannedRun strata(run.policy(), run.policy().tables->strata());
-  const std::vector<PlacedPick> picks =
-      strata.placed_picks(picks_for_each_group(scenario, run, kPicks));
-  return headroom_by(scenario, run.block().size(), [&](const Group& group) {
-    return sample_reach(strata, picks, group.loss, group.coverage, group.target_layer).on_target >=
+  if (run.is_steady()) {
+    const LayerSizes& sizes = run.classes().front().sizes;
+    return check_of(scenario, Broadcast(scenario.timeline(), planner.memory().allocation(sizes)));
+  }
+  const auto strata =
+      std::make_shared<const PlannedRun>(run.policy(), run.policy().tables->strata());
+  std::vector<PlacedPick> placed =
+      strata->placed_picks(picks_for_each_group(scenario, run, kPicks));
+  return [&scenario, strata, picks = std::move(placed)](const Group& group) {
+    return sample_reach(*strata, picks, group.loss, group.coverage, group.target_layer).on_target >=
            scenario.promise;
-  });
+  };
+}
+
+std::vector<Headroom> headroom(const Scenario& scenario, const Allocation& allocation) {
+  const Broadcast broadcast(scenario.timeline(), allocation);
+  return headroom_by(scenario, broadcast.slots.size(), check_of(scenario, broadcast));
+}
+
+std::vector<Headroom> headroom(const Planner& planner) {
+  return headroom_by(planner.scenario(), planner.memory().run().block().size(),
+                     promise_check(planner));
 }
 
 std::vector<QualityAtLoss> quality_by_loss(const Scenario& scenario, const LossModel& model,

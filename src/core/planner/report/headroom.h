@@ -2,6 +2,7 @@
 // The scenario's spread must be settled.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -28,7 +29,16 @@ struct Headroom {
   // Whether the share stays below `promise` at the least loss, and with the shortest fades.
   bool no_loss_will_do = false;
   bool no_fades_will_do = false;
+  // How far the SINR of all its seats may fall. It is negative if that must rise.
+  std::optional<double> sinr_db;
+  bool no_sinr_will_do = false;
 };
+
+// Whether a group, which need not be the scenario's, reaches `promise`.
+using PromiseCheck = std::function<bool(const Group&)>;
+
+// Over the whole run. It refers to the planner, and several threads may use it at once.
+PromiseCheck promise_check(const Planner& planner);
 
 // For each group, over the whole run.
 std::vector<Headroom> headroom(const Planner& planner);
