@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "core/planner/report/advice.h"
@@ -55,5 +56,9 @@ void print_plan_json(const PlanReport& report);
 std::string budget_text(const PlanReport& report);
 // What else would fit, if it is not.
 std::string offers_text(const PlanReport& report);
+
+inline constexpr std::string_view kSeatsHeadings = "group,seat,sinr_db,covered,layer\n";
+// A row for each seat of the groups that have `sinr_db`.
+std::string seats_csv(const Planner& planner);
 
 }  // namespace layercast::inline cli
