@@ -1,0 +1,109 @@
+#include "core/channel/radio/seat_link.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "support/radio_links.h"
+
+namespace layercast {
+namespace {
+
+std::vector<int> losses(const SeatLink& link, double start_ms, double gap_ms, std::size_t slots,
+                        std::uint64_t phone = 0) {
+  std::vector<double> times(slots);
+  for (std::size_t slot = 0; slot < slots; ++slot) times[slot] = gap_ms * static_cast<double>(slot);
+  std::vector<int> lost(slots);
+  link.draw(Random(Stream::kRadioLink, {1, phone}), start_ms, times,
+            [&](std::uint32_t begin, std::uint32_t end) {
+              for (std::uint32_t slot = begin; slot < end; ++slot) ++lost[slot];
+            });
+  return lost;
+}
+
+double share_lost(const std::vector<int>& lost) {
+  return static_cast<double>(std::ranges::count(lost, 1)) / static_cast<double>(lost.size());
+}
+
+TEST(FadingChain, HasRicesShareAndLengthOfFades) {
+  const std::vector<std::array<double, 5>> known{{0, 10, 0.5, 0.09516, 265.36},
+                                                 {0, 10, 2, 0.09516, 66.34},
+                                                 {0, 3, 10, 0.39419, 36.67},
+                                                 {4, 6, 2, 0.06849, 135.73},
+                                                 {10, 3, 10, 0.09985, 31.53}};
+  for (const auto& [k, margin_db, hz, loss, burst_ms] : known) {
+    const TwoStateChain chain = Fading{hz, k}.chain_at(margin_db - 0.26);
+    EXPECT_NEAR(chain.bad_share, loss, 1e-5);
+    EXPECT_NEAR(1 / chain.forget_rate / (1 - chain.bad_share), burst_ms, 0.01);
+  }
+}
+
+TEST(FadingChain, ABetterSeatFadesNoOftenerAndNoLonger) {
+  for (const double k : {0.0, 1.0, 10.0, 100.0}) {
+    const Fading fading{2, k};
+    for (int margin_db = -160; margin_db < 160; ++margin_db) {
+      const TwoStateChain worse = fading.chain_at(margin_db);
+      const TwoStateChain better = fading.chain_at(margin_db + 1);
+      EXPECT_LE(better.forget_rate * better.bad_share, worse.forget_rate * worse.bad_share);
+      EXPECT_GE(better.forget_rate * (1 - better.bad_share),
+                worse.forget_rate * (1 - worse.bad_share));
+    }
+  }
+}
+
+TEST(SeatLinks, DrawTheFadesOfTheirChain) {
+  const RadioLink radio = link_with({10}, Fading{2});
+  const std::vector<int> lost = losses({radio, 1, 0}, 0, 2, 500'000);
+  double fades = 0;
+  for (std::size_t slot = 1; slot < lost.size(); ++slot) fades += lost[slot] > lost[slot - 1];
+  // Each limit is four standard errors, from about 1,400 fades.
+  EXPECT_NEAR(share_lost(lost), 0.09516, 0.013);
+  EXPECT_NEAR(share_lost(lost) * 1e6 / fades, 66.34, 8);
+}
+
+TEST(SeatLinks, ASturdyModesFadesLieWithinAFastOnes) {
+  const RadioLink radio = link_with({12, 5}, Fading{5}, {3, 1});
+  const std::vector<int> sturdy = losses({radio, 1, 0}, 0, 2, 50'000);
+  const std::vector<int> fast = losses({radio, 1, 1}, 0, 2, 50'000);
+  EXPECT_GT(share_lost(sturdy), 0.03);
+  EXPECT_GT(share_lost(fast), 2 * share_lost(sturdy));
+  EXPECT_TRUE(std::ranges::equal(sturdy, fast, std::less_equal()));
+}
+
+TEST(SeatLinks, BlocksThatOverlapMeetTheSameFadesAndDrift) {
+  const RadioLink radio = link_with({5}, Fading{2}, {3, 1});
+  const std::vector<int> whole = losses({radio, 1, 0}, 0, 4, 5000);
+  for (int first = 0; first < 4500; first += 173) {
+    const std::vector<int> block = losses({radio, 1, 0}, 4.0 * first, 4, 500);
+    EXPECT_TRUE(std::equal(block.begin(), block.end(), whole.begin() + first)) << first;
+  }
+}
+
+TEST(SeatLinks, WithoutFadingAModeLosesATenthAtItsThreshold) {
+  const RadioLink radio = link_with({0.26, -0.26, 5}, std::nullopt);
+  EXPECT_NEAR(share_lost(losses({radio, 1, 0}, 0, 1, 20'000)), 0.1, 0.01);
+  EXPECT_NEAR(share_lost(losses({radio, 1, 1}, 0, 1, 20'000)), 0.9, 0.01);
+  EXPECT_EQ(SeatLink(radio, 1, 2).mean_loss(), 0);
+}
+
+TEST(SeatLinks, AGaussianDriftTakesASeatBelowItsThreshold) {
+  const RadioLink radio = link_with({3}, std::nullopt, {3, 10});
+  double lost = 0;
+  for (std::uint64_t phone = 0; phone < 10'000; ++phone)
+    lost += share_lost(losses({radio, 1, 0}, 0, 1, 4, phone)) / 10'000;
+  EXPECT_NEAR(lost, 0.159, 0.015);
+  EXPECT_NEAR(SeatLink(radio, 1, 0).mean_loss(), 0.159, 0.002);
+}
+
+TEST(SeatMaps, TheSeatAtTheCoverageIsTheWorstThatIsCovered) {
+  const SeatMap map{.sinr_db = {30, 20, 10, -5}};
+  EXPECT_EQ(map.at(0), 30);
+  EXPECT_EQ(map.at(0.75), 10);
+  EXPECT_EQ(map.at(0.751), -5);
+  EXPECT_EQ(map.at(1), -5);
+}
+
+}  // namespace
+}  // namespace layercast

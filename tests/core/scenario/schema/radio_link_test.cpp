@@ -1,0 +1,73 @@
+#include <gmock/gmock.h>
+
+#include "core/channel/radio/seat_link.h"
+#include "core/scenario/load_fixture.h"
+#include "core/scenario/run_settings.h"
+
+namespace layercast {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::string venue(const std::string& keys) {
+  return "mode = [{ name = 'slow', packet_bytes = 400, sinr_db = 2 },"
+         " { name = 'fast', packet_bytes = 900, sinr_db = 9 }]\n" +
+         kStart + keys + "\n";
+}
+
+constexpr const char* kWalk = "sinr_db = { file = 'walk.csv', column = 'SINR' }\nfading = false";
+
+SeatMap seats_in(const Scenario& scenario) {
+  const std::optional<RadioLink>& radio = scenario.groups[0].loss.radio;
+  return radio ? *radio->seats : SeatMap();
+}
+
+TEST_F(Load, EachRowWithASinrIsASeat) {
+  save("walk.csv", "PCI,SINR,RSRP\n17,4.5,-99\n17,,-99\n17,20,-90\n17,-,-95\n17,-3,-110\n");
+  const LoadedScenario loaded = load(venue(kWalk));
+  EXPECT_THAT(seats_in(loaded.scenario).sinr_db, ElementsAre(20.0, 4.5, -3.0));
+  EXPECT_THAT(seats_in(loaded.scenario).lines, ElementsAre(4U, 2U, 6U));
+  EXPECT_THAT(loaded.notes, Contains(HasSubstr("left out 2 rows with no SINR")));
+}
+
+TEST_F(Load, AMarkForNoReadingIsNoSinr) {
+  save("walk.csv", "PCI,SINR\n17,4.5\n17,2147483647\n");
+  EXPECT_THAT(refusal(venue(kWalk)), HasSubstr("walk.csv, line 3"));
+}
+
+TEST_F(Load, TheKeysOfARadioLinkNeedEachOther) {
+  EXPECT_THAT(refusal(venue("sinr_db = 10")), HasSubstr("fading: with sinr_db"));
+  EXPECT_THAT(refusal(venue("sinr_db = 10\nfading = true")), HasSubstr("or false for none"));
+  EXPECT_THAT(refusal(venue("loss = 0.1\ndrift_db = 3")), HasSubstr("needs sinr_db beside it"));
+  EXPECT_THAT(refusal(venue("sinr_db = [9, 3]\nfading = false")), HasSubstr("lower SINR first"));
+  EXPECT_THAT(refusal(kStart + "sinr_db = 10\nfading = false"), HasSubstr("needs modes"));
+}
+
+TEST_F(Load, ALossComesOnTopOfTheSinr) {
+  const Scenario scenario = load(venue("sinr_db = [9, 30]\nfading = false\nloss = 0.2")).scenario;
+  const LossModel& model = scenario.groups[0].loss;
+  EXPECT_NEAR(mean_loss(in_mode(model, 1), 1), 1 - 0.9 * 0.8, 1e-9);
+  EXPECT_NEAR(mean_loss(in_mode(model, 1), 0), 0.2, 1e-9);
+  EXPECT_NEAR(mean_loss(in_mode(model, 0), 1), 0.2, 1e-9);
+}
+
+TEST_F(Load, ARunStoresItsRadioLinksAndWhatWasAssumedOfThem) {
+  save("walk.csv", "SINR\n14.1\n22\n17.3\n");
+  for (const std::string seats : {"[12, 20]", "{ file = 'walk.csv' }"}) {
+    const std::string keys =
+        "fading = { doppler_hz = 2, rician_k = 4 }\ndrift_db = 3\ndrift_s = 5\nsinr_db = " + seats;
+    RunSettings settings{.scenario = load(venue(keys)).scenario};
+    assume_independent(settings.scenario);
+    const RunSettings stored = parse_run_settings(serialize(settings));
+    EXPECT_EQ(serialize(stored), serialize(settings));
+    const double loss = mean_loss(in_mode(settings.scenario.groups[0].loss, 1), 0.5);
+    EXPECT_GT(loss, 0.01);
+    EXPECT_EQ(mean_loss(in_mode(stored.scenario.groups[0].loss, 1), 0.5), loss);
+    EXPECT_EQ(mean_loss(in_mode(as_assumed(stored.scenario).groups[0].loss, 1), 0.5), loss);
+  }
+}
+
+}  // namespace
+}  // namespace layercast
