@@ -17,6 +17,7 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [Cohorts](cohorts.md) | Spreading the phones' work over the segment |
 | [Decoder](decoder.md) | Peeling, inactivation or elimination, and the model of their cost |
 | [Channel](channel.md) | How a phone's losses are drawn |
+| [SINR](sinr.md) | How a seat's SINR, fading and drift become losses in each mode |
 | [A channel that runs on](channel-over-time.md) | Finding any moment of a phone's fades without its past |
 | [Air periods](air-periods.md) | Periods that a segment does not hold whole |
 | [Modes under fading](modes-under-fading.md) | Why a mode's mean loss is not enough |
