@@ -10,8 +10,8 @@
 namespace layercast::inline planner {
 
 // For the shuffled code it is exact under its law, and so a bound. For sparse rows it is that of an
-// ideal code, which any K packets decode. Nothing for a trace or a drift. Nor for a large layer whose
-// neighbouring slots share their fades: the recursion is slow there, and sampling does well.
+// ideal code, which any K packets decode. Nothing for a trace or a drift. Nor for a large layer
+// whose neighbouring slots share their fades: the recursion is slow there, and sampling does well.
 std::optional<double> exact_failure(const PhoneChannel& channel, const UsedSlots& slots,
                                     const PlacedLayer& layer);
 
