@@ -65,7 +65,7 @@ class Planner {
   Planner(const Scenario& scenario, std::string_view hint);
   ~Planner();
 
-  // With the spread settled. This is what a run stores.
+  // With the spread settled, and the modes of fixed bearers. This is what a run stores.
   const Scenario& scenario() const;
 
   // What a tower sends, for any sizes. It sheds layers from the top where they are too large.

@@ -112,6 +112,22 @@ const Problem& Problem::under(const Restriction& restriction) const {
   return known->problem;
 }
 
+bool Problem::lacks_bearers() const {
+  const Coding& coding = scenario_->coding;
+  return coding.bearers == Bearers::kFixed && coding.modes.empty() && scenario_->modes.size() > 1;
+}
+
+const Problem& Problem::on_bearers(const std::vector<std::uint8_t>& chosen) const {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<Restricted>& known = on_bearers_[chosen];
+  if (!known) {
+    Scenario bound = *scenario_;
+    bound.coding.modes = chosen;
+    known = std::make_shared<Restricted>(std::move(bound), streams_);
+  }
+  return known->problem;
+}
+
 std::uint32_t Problem::largest_budget() const {
   return std::min<std::uint64_t>(kMaxBudget, kMaxAirBytes / scenario_->packet_bytes);
 }

@@ -61,6 +61,10 @@ class Problem {
   // It lives as long as this one.
   const Problem& under(const Restriction& restriction) const;
   const Restriction& restriction() const { return restriction_; }
+  // Whether each layer must keep one mode, and those are yet to be chosen.
+  bool lacks_bearers() const;
+  // With these modes, one for each layer. It lives as long as this one.
+  const Problem& on_bearers(const std::vector<std::uint8_t>& chosen) const;
 
   const Scenario& scenario() const { return *scenario_; }
   Streams streams() const { return streams_; }
@@ -105,6 +109,7 @@ class Problem {
   Restriction restriction_;
   mutable std::mutex mutex_;
   mutable std::map<Restriction, std::shared_ptr<Restricted>> restricted_;
+  mutable std::map<std::vector<std::uint8_t>, std::shared_ptr<Restricted>> on_bearers_;
 };
 
 }  // namespace layercast::inline planner

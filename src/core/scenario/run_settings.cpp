@@ -137,6 +137,7 @@ Json document_of(const Coding& coding, const std::vector<Mode>& modes) {
              {"field", static_cast<unsigned>(coding.field)}};
   if (!coding.density.empty()) table["density"] = coding.density;
   if (!coding.packets.empty()) table["packets"] = coding.packets;
+  if (coding.bearers == Bearers::kFixed) table["bearers"] = "fixed";
   for (const std::uint8_t mode : coding.modes) table["mode"].push_back(modes[mode].name);
   return table;
 }
@@ -172,6 +173,10 @@ Json document_of(const Scenario& scenario) {
   }
   if (const auto& fades = scenario.groups.front().loss.cell_fades) {
     table["shared_fades"] = document_of(*fades);
+  }
+  if (const std::optional<Carrier>& carrier = scenario.carrier) {
+    table["carrier"]["slots_per_s"] = carrier->slots_per_s;
+    if (carrier->mhz) table["carrier"]["mhz"] = *carrier->mhz;
   }
   if (scenario.air) {
     table["air"] = {{"period_ms", scenario.air->period_ms}, {"on_ms", scenario.air->on_ms}};

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/base/error.h"
+#include "core/scenario/limits.h"
 
 namespace layercast::inline scenario {
 
@@ -22,6 +23,27 @@ std::vector<double> Scenario::layer_kbps() const {
   std::partial_sum(kbps.begin(), kbps.end(), kbps.begin());
   for (double& rate : kbps) rate = rate * 8 / segments / segment_ms;
   return kbps;
+}
+
+std::uint64_t Carrier::slots_in(std::uint32_t ms) const {
+  constexpr double kRounding = 1e-6;
+  return static_cast<std::uint64_t>(slots_per_s * ms / 1000 + kRounding);
+}
+
+std::uint32_t Scenario::most_slots() const {
+  const auto limit = std::min<std::uint64_t>(kMaxBudget, kMaxAirBytes / packet_bytes);
+  return carrier ? std::min(limit, carrier->slots_in(segment_ms)) : limit;
+}
+
+std::optional<double> Scenario::carrier_share(std::optional<std::uint32_t> slots) const {
+  if (!carrier || !slots) return std::nullopt;
+  return 1000.0 * *slots / segment_ms / carrier->slots_per_s;
+}
+
+std::optional<double> Scenario::mhz(std::optional<std::uint32_t> slots) const {
+  const std::optional<double> share = carrier_share(slots);
+  if (!share || !carrier->mhz) return std::nullopt;
+  return *share * *carrier->mhz;
 }
 
 void assume_independent(Scenario& scenario) {

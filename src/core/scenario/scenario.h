@@ -37,6 +37,9 @@ struct Video {
 
 enum class Scheme { kAuto, kSystematic, kPlain };
 
+// Whether a layer may change its mode from one segment to the next.
+enum class Bearers { kFree, kFixed };
+
 struct Coding {
   Scheme scheme = Scheme::kAuto;
   Field field = Field::kBytes;
@@ -44,6 +47,7 @@ struct Coding {
   std::vector<double> density;
   std::vector<std::uint32_t> packets;
   std::vector<std::uint8_t> modes;
+  Bearers bearers = Bearers::kFree;
 };
 
 // A modulation and coding scheme. Slots are equally long in all of them.
@@ -78,6 +82,18 @@ struct ChannelEvent {
 
   Duration start() const { return from_seconds(at_s); }
   Duration end() const { return from_seconds(at_s + for_s); }
+};
+
+// All that the broadcast may use.
+struct Carrier {
+  double slots_per_s = 0;
+  // The bandwidth, times the share of its time that those slots take.
+  std::optional<double> mhz;
+  // Whether a standard gave the modes and the air. A run stores those, and not the standard.
+  bool is_standard = false;
+
+  // Rounded down.
+  std::uint64_t slots_in(std::uint32_t ms) const;
 };
 
 enum class FaultKind {
@@ -125,6 +141,7 @@ struct Scenario {
   std::optional<std::uint32_t> spread_ms;
   std::uint32_t spread_edge = 0;
   std::optional<AirWindows> air;
+  std::optional<Carrier> carrier;
   std::vector<Mode> modes;
   Video video;
   Coding coding;
@@ -143,6 +160,11 @@ struct Scenario {
   std::size_t group_of(std::uint32_t phone) const;
   // The mean bitrate of each layer with those below it, over the run.
   std::vector<double> layer_kbps() const;
+  // The largest budget that the carrier and the limits allow.
+  std::uint32_t most_slots() const;
+  // What a budget takes of the carrier, if there are both. It may be more than all of it.
+  std::optional<double> carrier_share(std::optional<std::uint32_t> slots) const;
+  std::optional<double> mhz(std::optional<std::uint32_t> slots) const;
   FrameTiming timing() const { return {budget, static_cast<double>(segment_ms), air}; }
   Spread spread() const { return {spread_ms.value_or(0), spread_edge}; }
   // Takes time and memory in proportion to the budget, so keep the result.

@@ -84,7 +84,8 @@ void Sweep::plan(bool with_rivals, std::uint32_t threads, const Progress& progre
     const Assessment assessment = assess(planner);
     Json found = predictions_json(planner, assessment);
     if (with_rivals) found["compare"] = rivals_json(planner, assessment);
-    settled_[point] = {planner.scenario().spread(), planner.hint()};
+    settled_[point] = {planner.scenario().spread(), planner.scenario().coding.modes,
+                       planner.hint()};
     const std::lock_guard lock(mutex);
     findings_["points"][point].update(found);
     progress("Planning points", ++done, grid_.points());
@@ -97,6 +98,7 @@ void Sweep::simulate(const Path& directory, std::uint32_t threads, const Progres
     scenario.best_effort = !findings_["points"][point]["feasible"].get<bool>();
     scenario.spread_ms = settled_[point].spread.ms;
     scenario.spread_edge = settled_[point].spread.edge_percent;
+    scenario.coding.modes = settled_[point].modes;
     const Planner planner(scenario, settled_[point].hint);
     RunDirectory run = RunDirectory::create(directory / std::to_string(point + 1),
                                             {.id = random_id(),

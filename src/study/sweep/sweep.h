@@ -37,6 +37,7 @@ class Sweep {
   // What a point's planner chose once for its run.
   struct Settled {
     Spread spread;
+    std::vector<std::uint8_t> modes;
     std::string hint;
   };
 

@@ -40,7 +40,7 @@ std::optional<CheaperDecoding> cheaper_decoding(const Planner& planner,
   for (const double more : {1.005, kMostMore}) {
     const auto budget = static_cast<std::uint32_t>(
         std::min(std::ceil(more * scenario.budget), kMostMore * scenario.budget));
-    if (budget == scenario.budget || budget > memory.problem().largest_budget()) break;
+    if (budget == scenario.budget || budget > scenario.most_slots()) break;
     const std::optional<CertifiedRun> larger =
         best_bitrate(memory.search().budgets.own(), std::nullopt, {scenario.spread_ms}, budget);
     const double then = larger ? decode_time(scenario, *larger->run) : 0;

@@ -18,10 +18,6 @@ namespace {
 
 using Channels = std::vector<EventChannel>;
 
-std::uint64_t most_slots(const Scenario& scenario) {
-  return std::min<std::uint64_t>(kMaxBudget, kMaxAirBytes / scenario.packet_bytes);
-}
-
 std::uint32_t most_layers_sent(const PlannedRun& run) {
   auto layers = static_cast<std::uint32_t>(run.classes().front().sizes.size());
   while (layers > 0 && run.shed_share(layers) > 1 - 1e-9) --layers;
@@ -175,7 +171,7 @@ class Adviser {
     }
     fuller.budget =
         std::max(fuller.budget, std::reduce(coding.packets.begin(), coding.packets.end()));
-    return fuller.budget <= most_slots(fuller) ? fuller : scenario;
+    return fuller.budget <= fuller.most_slots() ? fuller : scenario;
   }
 
   // Finds the mildest channel of the same events that is beyond any budget by itself, or else takes
@@ -208,7 +204,7 @@ class Adviser {
 
   // Nothing unless the settings are within the limits, and keep every promise on every channel.
   std::optional<AdvisedRun> planned(const Scenario& scenario) const {
-    if (scenario.budget > most_slots(scenario)) return std::nullopt;
+    if (scenario.budget > scenario.most_slots()) return std::nullopt;
     const Planner planner(scenario);
     const std::optional<CertifiedRun>& certified = planner.memory().search().certified;
     if (!certified) return std::nullopt;

@@ -219,6 +219,8 @@ const Scenario& Planner::Memory::settled() {
     const Spread spread = fixed_.edge_percent ? given_.spread() : policy().tables->order().spread;
     scenario.spread_ms = spread.ms;
     scenario.spread_edge = spread.edge_percent;
+    if (problem_.lacks_bearers())
+      scenario.coding.modes = policy().problem().scenario().coding.modes;
     return scenario;
   });
 }

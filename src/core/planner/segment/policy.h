@@ -77,7 +77,7 @@ struct Policy {
   }
   // For each group, how often it may fail. The aims are that too.
   Policy with_allowed(std::vector<double> allowed) const;
-  // For a problem with the same promises and other sizes, under the same restriction.
+  // For a problem with the same promises and other sizes, under the same restriction and bearers.
   Policy for_problem(const Problem& other) const;
   // For one segment, which is to keep all that the run is allowed.
   Policy for_only(const LayerSizes& sizes) const;

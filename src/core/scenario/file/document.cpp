@@ -80,7 +80,8 @@ void remove_rivals(Json& table, std::string_view key) {
   const auto among = [](Keys keys, std::string_view one) {
     return std::ranges::count(keys, one) > 0;
   };
-  for (const Keys keys : {Keys(kVideoSources), Keys(kLossSources), Keys(kBurstSources)}) {
+  for (const Keys keys :
+       {Keys(kVideoSources), Keys(kLossSources), Keys(kBurstSources), Keys(kPayloadSources)}) {
     if (!among(keys, key)) continue;
     for (const std::string_view rival : keys) {
       const bool irreplaceable = among(kLossSources, rival) && !among(kLossSources, key);

@@ -30,8 +30,8 @@ void read_modes(const Setting& document, Scenario& scenario) {
     document["packet_bytes"].refuse("conflicts with [[mode]], where each mode gives its own");
   }
   for (const Setting& table : document["mode"].list(kMaxModes)) {
-    table.allow_only({"name", "packet_bytes", "sinr_db"});
-    Mode mode{read_item_name(table["name"]), table["packet_bytes"].whole(1, kMaxPacketBytes)};
+    table.allow_only({"name", "packet_bytes", "block_bytes", "sinr_db"});
+    Mode mode{read_item_name(table["name"]), read_payload(table, document)};
     if (std::ranges::find(scenario.modes, mode.name, &Mode::name) != scenario.modes.end()) {
       table["name"].refuse("an earlier mode has this name too");
     }
@@ -58,7 +58,7 @@ void read_air_time(const Setting& document, Scenario& scenario) {
   read_if_given(document["segments"], 1, kMaxSegments, scenario.segments);
   read_if_given(document["segment_ms"], 1, kMaxSegmentMs, scenario.segment_ms);
   read_if_given(document["deadline_ms"], 0, kMaxDeadlineMs, scenario.deadline_ms);
-  scenario.budget = document["budget"].whole(1, kMaxBudget);
+  scenario.budget = read_budget(document, scenario);
   if (std::uint64_t{scenario.budget} * scenario.packet_bytes > kMaxAirBytes) {
     document["budget"].refuse("times packet_bytes passes the limit of " +
                               counted(kMaxAirBytes, "byte") + " a segment");
@@ -137,14 +137,23 @@ Scenario read_scenario(const Setting& document, Attachments& attachments) {
       "name",   "seed",    "segments", "segment_ms", "deadline_ms", "spread_ms", "packet_bytes",
       "budget", "promise", "plan_for", "protect",    "plan_ahead",  "air",       "shared_fades",
       "mode",   "video",   "coding",   "group",      "event",       "fault",     "shed_peaks"};
+  keys.insert(keys.end(), {"carrier", "overhead_bytes"});
   if (attachments.are_stored()) keys.emplace_back("spread_edge");
   document.allow_only(keys);
   Scenario scenario;
   if (document["name"]) scenario.name = read_name(document["name"]);
   if (document["seed"]) scenario.seed = document["seed"].whole();
-  read_modes(document, scenario);
+  scenario.carrier = read_carrier(document["carrier"]);
+  const bool is_standard = scenario.carrier && scenario.carrier->is_standard;
+  if (is_standard) {
+    read_standard_modes(document, scenario);
+  } else {
+    read_modes(document, scenario);
+  }
+  refuse_idle_overhead(document);
   read_air_time(document, scenario);
-  scenario.air = read_air(document["air"], scenario, attachments);
+  scenario.air = is_standard ? std::optional(read_standard_air(document, scenario))
+                             : read_air(document["air"], scenario, attachments);
   read_spread(document, scenario);
   read_promise(document, scenario);
   read_video(document, scenario, attachments);

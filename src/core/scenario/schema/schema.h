@@ -17,11 +17,13 @@ namespace layercast::inline scenario {
 inline constexpr std::array<std::string_view, 3> kSchemeNames{"auto", "systematic", "plain"};
 inline constexpr std::array<std::string_view, 4> kFaultNames{"kill", "restart", "pause", "cut"};
 inline constexpr std::array<std::string_view, 2> kProtectNames{"worst-phone", "group"};
+inline constexpr std::array<std::string_view, 2> kBearerNames{"free", "fixed"};
 
 inline constexpr Bounds kIntervalsMs{kMinIntervalMs, kMaxIntervalMs};
 inline constexpr Bounds kSinrDb{-kMaxSinrDb, kMaxSinrDb};
 
 // A table may have only one key from each of these sets.
+inline constexpr std::array<std::string_view, 2> kPayloadSources{"packet_bytes", "block_bytes"};
 inline constexpr std::array<std::string_view, 4> kVideoSources{"layer_kbps", "layer_packets",
                                                                "sizes", "files"};
 inline constexpr std::array<std::string_view, 3> kLossSources{"loss", "gilbert_elliott", "trace"};
@@ -50,6 +52,11 @@ Scenario read_scenario(const Setting& document, Attachments& attachments);
 void assume_channels_of(const Setting& document, Scenario& scenario, Attachments& attachments);
 
 // The parts of read_scenario. Each relies on the fields that come before its own in Scenario.
+std::optional<Carrier> read_carrier(const Setting& table);
+std::uint32_t read_budget(const Setting& document, const Scenario& scenario);
+// These two are for a carrier with a standard.
+void read_standard_modes(const Setting& document, Scenario& scenario);
+AirWindows read_standard_air(const Setting& document, const Scenario& scenario);
 std::optional<AirWindows> read_air(const Setting& table, const Scenario& scenario,
                                    const Attachments& attachments);
 // The video also settles `segments`, if the document does not.
@@ -75,6 +82,13 @@ std::vector<std::string> trace_sources(const LossModel& model);
 
 // Refuses the setting that asks for them if the scenario has no modes.
 std::vector<std::string_view> mode_names(const Setting& asking, const Scenario& scenario);
+
+// The block less the packet header and the document's `overhead_bytes`. Refuses the setting that
+// asks if nothing is left.
+std::uint32_t payload_of_block(const Setting& asking, std::uint32_t block_bytes,
+                               const Setting& document);
+std::uint32_t read_payload(const Setting& mode, const Setting& document);
+void refuse_idle_overhead(const Setting& document);
 
 // Short UTF-8 text on one line.
 bool is_name(const std::string& text);

@@ -108,8 +108,13 @@ void read_video(const Setting& document, Scenario& scenario, Attachments& attach
 }
 
 Coding read_coding(const Setting& table, const Scenario& scenario) {
-  table.allow_only({"scheme", "field", "density", "packets", "mode"});
+  table.allow_only({"scheme", "field", "density", "packets", "mode", "bearers"});
   Coding coding;
+  if (const Setting bearers = table["bearers"]) {
+    coding.bearers = static_cast<Bearers>(bearers.choice(kBearerNames));
+  } else if (scenario.carrier && scenario.carrier->is_standard) {
+    coding.bearers = Bearers::kFixed;
+  }
   if (table["scheme"]) coding.scheme = static_cast<Scheme>(table["scheme"].choice(kSchemeNames));
   if (table["field"]) coding.field = read_field(table["field"]);
   for (const Setting& density : for_each_layer(table["density"], scenario.video)) {
