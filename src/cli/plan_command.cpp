@@ -30,8 +30,8 @@ class PlanCommand : public Command {
     options.optional("--segment", asked_.segment,
                      "Show this segment's plan, and not that of the one that needs most");
     options.flag("--compare", asked_.compare,
-                 "Add what one stream, equal overhead, simulcast, a plan for independent loss and "
-                 "one with no spread need and deliver");
+                 "Add what one stream, equal overhead, simulcast, a plan for independent loss, "
+                 "one with no spread, block FEC and unicast need and deliver");
     options.optional("--seats", seats_,
                      "Write a CSV file with each seat's SINR, and the highest layer that it keeps");
     options.flag("--json", asked_.json, "Print one JSON object");

@@ -2,6 +2,7 @@
 
 #include "cli/plan_output.h"
 #include "core/scenario/schema/schema.h"
+#include "results/export/cost_json.h"
 #include "results/export/json.h"
 #include "results/verdict/shedding.h"
 
@@ -19,6 +20,7 @@ Json layers_json(const Scenario& scenario, const SegmentView& view) {
   for (const LayerAllocation& layer : view.allocation.layers) {
     layers.push_back({{"source_packets", layer.source_packets},
                       {"packets", layer.packets},
+                      {"fec_overhead", or_null(fec_overhead(layer))},
                       {"field", layer.code.field},
                       {"copies", layer.code.copies},
                       {"density", layer.code.density},
@@ -131,11 +133,9 @@ void print_plan_json(const PlanReport& report) {
                            {"groups", groups_json(scenario, truth->groups)}};
   }
   if (report.alternatives) json["would_fit"] = alternatives_json(*report.alternatives);
+  json.update(carrier_json(scenario, assessment.min_budget));
+  if (!report.comparison.empty()) json["compare"] = rivals_json(scenario, report.comparison);
   for (const Comparison& row : report.comparison) {
-    json["compare"].push_back({{"name", row.name},
-                               {"min_budget", or_null(row.min_budget)},
-                               {"mean_kbps", row.mean_kbps},
-                               {"worst_success", or_null(row.worst_success)}});
     if (row.name == "simulcast") json["simulcast_wins_at_overhead"] = or_null(row.wins_at_overhead);
   }
   json["schedule"] = schedule_over_span(scenario.timeline(), report.shown.allocation);

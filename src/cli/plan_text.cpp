@@ -8,6 +8,7 @@
 #include "cli/table.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/probability/run_risk.h"
+#include "results/export/cost_json.h"
 #include "results/verdict/words.h"
 
 namespace layercast::inline cli {
@@ -47,6 +48,23 @@ const char* every_group(const Scenario& scenario) {
                                                                     : "every group with a target";
 }
 
+std::string share_text(std::optional<double> share) {
+  if (!share) return kNothing;
+  return fmt::format("{:.1f}%", 100 * *share);
+}
+
+std::string mhz_text(std::optional<double> mhz) {
+  if (!mhz) return kNothing;
+  return *mhz < 100 ? fmt::format("{:.3g}", *mhz) : rounded(*mhz);
+}
+
+std::string carrier_text(const Scenario& scenario, std::optional<std::uint32_t> slots) {
+  if (!scenario.carrier || !slots) return "";
+  const std::optional<double> mhz = scenario.mhz(slots);
+  return fmt::format("That is {} of the carrier{}.\n", share_text(scenario.carrier_share(slots)),
+                     mhz ? fmt::format(", or {} MHz", mhz_text(mhz)) : "");
+}
+
 std::string needs_text(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
   const Assessment& assessment = report.assessment;
@@ -57,10 +75,11 @@ std::string needs_text(const PlanReport& report) {
                                       assessment.limiting.segment, aim_text(scenario))
                         : "";
   return fmt::format(
-             "Smallest budget: {} for {}, set by {}.\nWithout the margin: {} for {}.\n",
+             "Smallest budget: {} for {}, set by {}.\n{}Without the margin: {} for {}.\n",
              slots_text(assessment.min_budget,
                         slots_have_one_rate(scenario) ? assessment.min_budget_kbps : std::nullopt),
              aim_text(scenario), assessment.limiting_group,
+             carrier_text(scenario, assessment.min_budget),
              slots_text(assessment.min_budget_at_promise), exact_percent(scenario.promise)) +
          peak;
 }
@@ -89,13 +108,24 @@ std::string obstacle_text(const PlanReport& report) {
          "longer deadline help.\n";
 }
 
+// Nothing for more than a standard carrier has. More subframes would move the slots in time, so
+// that no certificate holds for them.
+std::optional<std::string> budget_offer(const Scenario& scenario, std::uint32_t slots) {
+  std::string offer = fmt::format("budget = {}", slots);
+  if (scenario.carrier && slots > scenario.most_slots()) {
+    if (scenario.carrier->is_standard) return std::nullopt;
+    offer += fmt::format(" with carrier.slots_per_s = {:.0f}",
+                         std::ceil(1000.0 * slots / scenario.segment_ms));
+  }
+  return offer + (scenario.coding.packets.empty() ? "" : ", without coding.packets");
+}
+
 std::vector<std::string> remedies(const PlanReport& report, const Alternatives& alternatives) {
   const Scenario& scenario = report.scenario;
   const Assessment& assessment = report.assessment;
   std::vector<std::string> lines;
   if (assessment.min_budget) {
-    lines.push_back(fmt::format("budget = {}{}", *assessment.min_budget,
-                                scenario.coding.packets.empty() ? "" : ", without coding.packets"));
+    if (const auto offer = budget_offer(scenario, *assessment.min_budget)) lines.push_back(*offer);
   }
   if (alternatives.shed_peaks) {
     lines.emplace_back(
@@ -169,13 +199,13 @@ void print_layers(const PlanReport& report) {
                    : "");
   }
   const std::vector<Mode>& modes = report.scenario.modes;
-  std::vector<Row> rows{{"Layer", "Code", "Source packets", "Packets", "Mean multiply-adds"}};
+  std::vector<Row> rows{{"Layer", "Code", "Source packets", "Packets", "FEC overhead"}};
   if (!modes.empty()) rows.back().insert(rows.back().begin() + 1, "Mode");
   for (const LayerAllocation& layer : shown.allocation.layers) {
     rows.push_back({std::to_string(rows.size()),
                     layer.packets == 0 ? "not sent" : code_text(layer.code),
                     with_commas(layer.source_packets), with_commas(layer.packets),
-                    rounded(shown.mean_multiply_adds[rows.size() - 1])});
+                    share_text(fec_overhead(layer))});
     if (!modes.empty()) rows.back().insert(rows.back().begin() + 1, modes[layer.mode].name);
   }
   print_table(rows, modes.empty() ? 2 : 3);
@@ -289,9 +319,13 @@ void print_prediction(const Scenario& scenario, const Prediction& prediction) {
 
 void print_comparison(const PlanReport& report) {
   std::vector<Row> rows{{"Approach", "Smallest budget", "Mean kbit/s", "Worst phone on target"}};
+  const bool has_mhz = report.scenario.mhz(report.scenario.budget).has_value();
+  if (has_mhz) rows.back().insert(rows.back().begin() + 2, "MHz");
   for (const Comparison& row : report.comparison) {
     rows.push_back({row.name, row.min_budget ? with_commas(*row.min_budget) : "none",
                     rounded(row.mean_kbps), shown(row.worst_success)});
+    if (has_mhz)
+      rows.back().insert(rows.back().begin() + 2, mhz_text(report.scenario.mhz(row.min_budget)));
   }
   fmt::print("\n");
   print_table(rows);
@@ -300,6 +334,11 @@ void print_comparison(const PlanReport& report) {
       "The independent-loss plan only believes that its budget is enough.\n",
       counted(report.scenario.budget, "slot"));
   for (const Comparison& row : report.comparison) {
+    if (row.overhead) fmt::print("Block FEC needs an overhead of {}.\n", share_text(row.overhead));
+    if (row.break_even_phones) {
+      fmt::print("The layers take fewer slots than unicast above {}.\n",
+                 counted(*row.break_even_phones, "phone"));
+    }
     if (!row.wins_at_overhead) continue;
     fmt::print(
         "Simulcast needs no more slots than the layers from a layering_overhead of {:.2f}. It is "

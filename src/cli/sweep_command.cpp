@@ -46,6 +46,13 @@ std::string most_shed(const Json& point) {
   return rounded(most);
 }
 
+std::string carrier_taken(const Json& point) {
+  if (!point.contains("carrier_share") || point["carrier_share"].is_null()) return "none";
+  const Json& mhz = point["mhz"];
+  return fmt::format("{:.1f}%{}", 100 * point["carrier_share"].get<double>(),
+                     mhz.is_null() ? "" : fmt::format(", {:.2f} MHz", mhz.get<double>()));
+}
+
 // A row for each point: its values, and then its `cells`.
 void print_rows(const Sweep& sweep, const Row& headings, const auto& cells) {
   std::vector<Row> rows(1);
@@ -69,6 +76,10 @@ void print_points(const Sweep& sweep, bool simulated) {
                "Mean kbit/s",
                "Multiply-adds",
                "Lowest group"};
+  bool has_carrier = false;
+  for (const Json& point : sweep.findings()["points"])
+    has_carrier |= point.contains("carrier_share");
+  if (has_carrier) headings.insert(headings.begin() + 2, "Of the carrier");
   if (simulated) headings.insert(headings.end(), {"Measured", "Verdict"});
   print_rows(sweep, headings, [&](const Json& point) {
     Row row{point["feasible"].get<bool>() ? "yes" : "no",
@@ -80,6 +91,7 @@ void print_points(const Sweep& sweep, bool simulated) {
             rounded(point["mean_kbps"]),
             rounded(point["mean_multiply_adds"]),
             lowest(point, "predicted")};
+    if (has_carrier) row.insert(row.begin() + 2, carrier_taken(point));
     if (simulated)
       row.insert(row.end(), {lowest(point, "measured"), point["verdict"].get<std::string>()});
     return row;

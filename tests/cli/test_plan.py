@@ -110,7 +110,7 @@ def test_best_effort_and_own_packets_are_not_refused(layercast: Program, tmp_pat
     assert not own["feasible"] and [layer["packets"] for layer in own["layers"]] == [12, 33]
 
 
-def test_compare_adds_five_other_ways(layercast: Program) -> None:
+def test_compare_adds_seven_other_ways(layercast: Program) -> None:
     rows = layercast.json("plan", TIGHT_CELL, "--compare")["compare"]
     names = [
         "layered",
@@ -119,6 +119,8 @@ def test_compare_adds_five_other_ways(layercast: Program) -> None:
         "simulcast",
         "independent-loss",
         "no-spread",
+        "block-fec",
+        "unicast",
     ]
     assert [row["name"] for row in rows] == names
     assert all(row["min_budget"] > rows[0]["min_budget"] for row in rows[1:4] + rows[5:])

@@ -7,6 +7,10 @@ const SHARE = "share";
 const KNOWN_QUANTITIES = [
   { title: "Smallest budget", unit: "slots", predicted: "min_budget", limit: "budget",
     featured: true, about: "The packet slots for each segment that keep every promise." },
+  { title: "Bandwidth", unit: "MHz", predicted: "mhz",
+    about: "What the smallest budget takes of the spectrum." },
+  { title: "Share of the carrier", unit: "of the carrier", predicted: "carrier_share",
+    about: "What the smallest budget takes of all that the broadcast may use." },
   { title: "Peak budget", unit: "slots", predicted: "peak_budget", limit: "budget",
     about: "With so many, every segment keeps the promises by itself, and no target is shed." },
   { title: "Smallest budget with no margin", unit: "slots", predicted: "min_budget_at_promise",
@@ -56,6 +60,8 @@ const KNOWN_QUANTITIES = [
 
   { list: "layers", title: "Packets sent", unit: "packets", predicted: "packets" },
   { list: "layers", title: "Source packets", unit: "packets", predicted: "source_packets" },
+  { list: "layers", title: "FEC overhead", unit: "of the source packets",
+    predicted: "fec_overhead" },
 
   { list: "compare", title: "Rivals' smallest budget", unit: "slots", predicted: "min_budget",
     featured: true, about: "The slots that each way of sending says it needs." },
@@ -63,6 +69,15 @@ const KNOWN_QUANTITIES = [
     featured: true, about: "What the mean phone gets, at the point's budget." },
   { list: "compare", title: "Rivals' worst phone", unit: SHARE, predicted: "worst_success",
     limit: "promise", featured: true, about: "Its chance of the quality promised to its group." },
+  { list: "compare", title: "Rivals' bandwidth", unit: "MHz", predicted: "mhz" },
+  { list: "compare", title: "Rivals' share of the carrier", unit: "of the carrier",
+    predicted: "carrier_share" },
+  { list: "compare", title: "Overhead of block FEC", unit: "of the source packets",
+    predicted: "overhead" },
+  { list: "compare", title: "Unicast slots for a phone", unit: "slots",
+    predicted: "slots_per_phone" },
+  { list: "compare", title: "Break-even audience", unit: "phones", predicted: "break_even_phones",
+    about: "Above so many phones, the layers take fewer slots than unicast." },
 ];
 
 // These are drawn with `measured`, as its interval.

@@ -1,8 +1,8 @@
 #include "study/sweep/point_json.h"
 
-#include "core/planner/report/comparison.h"
 #include "core/planner/report/peaks.h"
 #include "core/scenario/source.h"
+#include "results/export/cost_json.h"
 #include "results/export/json.h"
 #include "results/export/verdict_json.h"
 
@@ -14,6 +14,7 @@ using Json = nlohmann::ordered_json;
 Json layer_json(const Scenario& scenario, const LayerAllocation& layer) {
   Json json{{"source_packets", layer.source_packets},
             {"packets", layer.packets},
+            {"fec_overhead", or_null(fec_overhead(layer))},
             {"copies", layer.code.copies},
             {"density", layer.code.density},
             {"field", layer.code.field},
@@ -57,6 +58,7 @@ Json predictions_json(const Planner& planner, const Assessment& found) {
              {"min_budget_kbps", or_null(found.min_budget_kbps)},
              {"video_kbps", video_kbps(scenario)},
              {"spread_ms", scenario.spread().ms}};
+  if (scenario.carrier) point.update(carrier_json(scenario, found.min_budget));
   for (const LayerAllocation& layer : found.limiting.allocation.layers) {
     point["layers"].push_back(layer_json(scenario, layer));
   }
@@ -77,17 +79,6 @@ Json predictions_json(const Planner& planner, const Assessment& found) {
                                {"shed_longest", shed[i].longest()}});
   }
   return point;
-}
-
-Json rivals_json(const Planner& planner, const Assessment& assessment) {
-  Json rows;
-  for (const Comparison& row : compare(planner, assessment)) {
-    rows.push_back({{"name", row.name},
-                    {"min_budget", or_null(row.min_budget)},
-                    {"mean_kbps", row.mean_kbps},
-                    {"worst_success", or_null(row.worst_success)}});
-  }
-  return rows;
 }
 
 void add_measurements(const Verdict& verdict, Json& point) {

@@ -10,8 +10,6 @@ namespace layercast::inline sweep {
 
 nlohmann::ordered_json predictions_json(const Planner& planner, const Assessment& found);
 
-nlohmann::ordered_json rivals_json(const Planner& planner, const Assessment& assessment);
-
 // To a point that has its predictions.
 void add_measurements(const Verdict& verdict, nlohmann::ordered_json& point);
 

@@ -11,6 +11,7 @@
 #include "core/scenario/file/input_files.h"
 #include "core/scenario/wording.h"
 #include "os/random_id.h"
+#include "results/export/cost_json.h"
 #include "results/verdict/verdict.h"
 #include "study/simulation/simulate.h"
 #include "study/sweep/point_json.h"
@@ -83,7 +84,8 @@ void Sweep::plan(bool with_rivals, std::uint32_t threads, const Progress& progre
     const Planner planner(load(point).scenario);
     const Assessment assessment = assess(planner);
     Json found = predictions_json(planner, assessment);
-    if (with_rivals) found["compare"] = rivals_json(planner, assessment);
+    if (with_rivals)
+      found["compare"] = rivals_json(planner.scenario(), compare(planner, assessment));
     settled_[point] = {planner.scenario().spread(), planner.scenario().coding.modes,
                        planner.hint()};
     const std::lock_guard lock(mutex);

@@ -7,6 +7,7 @@
 
 #include "core/base/parallel.h"
 #include "core/planner/evaluation/run_reach.h"
+#include "core/planner/report/unicast.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/run/prices.h"
@@ -23,6 +24,7 @@ struct Contest {
       : given(planner.memory().given()),
         scenario(planner.memory().assumed()),
         layered(planner.memory().search().budgets.own()),
+        min_slots(planner.memory().search().min_slots()),
         fixed(planner.memory().fixed_spread()),
         overhead(scenario.video.layering_overhead) {
     given.coding.packets.clear();
@@ -62,6 +64,7 @@ struct Contest {
   // With the channels that the planner was told of, for which every approach is planned.
   Scenario scenario;
   const SmallestBudget& layered;
+  std::optional<std::uint32_t> min_slots;
   FixedSpread fixed;
   double overhead;
 };
@@ -78,7 +81,16 @@ double largest_factor(const Policy& policy, std::uint32_t budget, double least, 
   });
 }
 
-Comparison one_stream(const Contest& contest) {
+// Of a problem with one layer in one mode.
+std::optional<double> overhead_of_largest(const Problem& problem,
+                                          std::optional<std::uint32_t> slots) {
+  const bool may_shed = problem.scenario().shed_peaks && problem.classes().size() > 1;
+  if (!slots || may_shed || problem.promises().empty()) return std::nullopt;
+  const LayerSizes largest = std::ranges::max(problem.classes(), {}, &SizeClass::sizes).sizes;
+  return 1.0 * *slots / problem.source_packets(largest, 0, problem.modes(0).front()) - 1;
+}
+
+Comparison stream_row(const Contest& contest, bool is_block_fec) {
   constexpr double kLeastShare = 1e-3;
   constexpr std::int64_t kSteps = 512;
   const std::uint32_t top =
@@ -118,9 +130,44 @@ Comparison one_stream(const Contest& contest) {
           : kSteps);
   const Problem sent(largest);
   const std::optional<CertifiedRun> found = certified(policy_for(sent), Effort::kUsual);
-  Comparison row = contest.row("one-stream", promised.min_slots(),
+  Comparison row = contest.row(is_block_fec ? "block-fec" : "one-stream", promised.min_slots(),
                                found ? found->policy() : policy_for(sent), 1 + contest.overhead);
   if (top > 0 && row.min_budget.value_or(~0U) > contest.scenario.budget) row.worst_success = 0;
+  if (is_block_fec)
+    row.overhead = overhead_of_largest(budgets.least().policy.problem(), row.min_budget);
+  return row;
+}
+
+Comparison one_stream(const Contest& contest) { return stream_row(contest, false); }
+
+Comparison block_fec(const Contest& contest) {
+  Contest framed = contest;
+  framed.scenario.coding = {.scheme = Scheme::kSystematic, .bearers = Bearers::kFixed};
+  framed.scenario.spread_ms = 0;
+  framed.fixed = {.ms = 0};
+  return stream_row(framed, true);
+}
+
+// In too few slots it serves as many phones as fit.
+Comparison unicast(const Contest& contest) {
+  const Scenario& scenario = contest.scenario;
+  const std::vector<double> kbps = scenario.layer_kbps();
+  const double served =
+      scenario.budget / std::max<double>(unicast_slots(contest.given), scenario.budget);
+  Comparison row{.name = "unicast"};
+  for (const Group& group : scenario.groups) {
+    if (group.target_layer == 0) continue;
+    row.mean_kbps +=
+        served * kbps[group.target_layer - 1] * group.coverage * group.phones / scenario.phones();
+    row.worst_success = served < 1 ? 0.0 : 1.0;
+  }
+  const double slots = unicast_slots(scenario);
+  if (!std::isfinite(slots)) return row;
+  if (slots < ~0U) row.min_budget = static_cast<std::uint32_t>(std::max(std::ceil(slots), 1.0));
+  const double each = slots / scenario.phones();
+  row.slots_per_phone = each;
+  if (contest.min_slots && each > 0)
+    row.break_even_phones = static_cast<std::uint64_t>(*contest.min_slots / each);
   return row;
 }
 
@@ -182,7 +229,8 @@ Comparison no_spread(const Contest& contest) {
 std::vector<Comparison> compare(const Planner& planner, const Assessment& assessment,
                                 const Progress& progress) {
   constexpr std::string_view kTask = "comparing";
-  constexpr std::array kRivals{one_stream, equal_overhead, simulcast, independent_loss, no_spread};
+  constexpr std::array kRivals{one_stream, equal_overhead, simulcast, independent_loss,
+                               no_spread,  block_fec,      unicast};
   const Contest contest(planner);
   const std::optional<Prediction>& truth = assessment.with_bursts;
   std::vector<Comparison> rows(1 + kRivals.size());

@@ -14,7 +14,8 @@ namespace layercast::inline planner {
 // One way to send the run.
 struct Comparison {
   std::string name;
-  // To keep the promises. Nothing when no budget within the limits is enough.
+  // To keep the promises. Nothing when no budget within the limits is enough. Unicast's is only
+  // counted, and may lie beyond them.
   std::optional<std::uint32_t> min_budget;
   // The rest is at the scenario's budget, on the true channels. A stream's bitrate is counted as
   // that of the layers which look as good.
@@ -24,6 +25,13 @@ struct Comparison {
   std::optional<double> worst_success;
   // Only for simulcast: the layering overhead from which it needs no more slots than the layers.
   std::optional<double> wins_at_overhead;
+  // Only for block-fec: `min_budget` over the source packets of its largest segment, less 1.
+  // Nothing where peaks are shed.
+  std::optional<double> overhead;
+  // Only for unicast: the slots of the mean phone, and the audience above which the layers take
+  // fewer.
+  std::optional<double> slots_per_phone;
+  std::optional<std::uint64_t> break_even_phones;
 };
 
 // In this order:
@@ -33,6 +41,8 @@ struct Comparison {
 //   simulcast         a stream of its own for each promised quality; a phone takes the best it gets
 //   independent-loss  the plan for independent loss, with the budget that it claims to need
 //   no-spread         the plan with each segment in its own frame
+//   block-fec         one stream with a dense code, each segment in its own frame, in one mode
+//   unicast           each judged phone its own target, sent again until it arrives
 // `assessment` is assess(planner).
 std::vector<Comparison> compare(const Planner& planner, const Assessment& assessment,
                                 const Progress& progress = no_progress);

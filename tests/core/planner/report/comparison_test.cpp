@@ -10,7 +10,7 @@ namespace {
 TEST(Comparison, LayersNeedLessThanSimulcastAndCarryMoreThanOneStream) {
   const Planner planner(example("kestrel-arena", {"spread_ms=0"}));
   const std::vector<Comparison> rows = compare(planner, assess(planner));
-  ASSERT_EQ(rows.size(), 6);
+  ASSERT_EQ(rows.size(), 8);
   EXPECT_GE(rows[0].worst_success, 0.995);
   EXPECT_NEAR(rows[1].mean_kbps, 1720, 15);
   EXPECT_GT(*rows[2].min_budget, 2500);
