@@ -21,6 +21,7 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [A channel that runs on](channel-over-time.md) | Finding any moment of a phone's fades without its past |
 | [Air periods](air-periods.md) | Periods that a segment does not hold whole |
 | [Modes under fading](modes-under-fading.md) | Why a mode's mean loss is not enough |
+| [Carrier](carrier.md) | Where the thresholds of LTE come from, how bearers are fixed, and what unicast pays for |
 | [Fit](fit.md) | What a channel model should match in a trace |
 | [Scenario files](scenario-files.md) | How scenarios, traces and sizes are read |
 | [Confirmed deadlines](confirmed-deadlines.md) | Why a layer counts only once somebody has confirmed the host's clock |
