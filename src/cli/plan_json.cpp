@@ -5,6 +5,7 @@
 #include "results/export/cost_json.h"
 #include "results/export/json.h"
 #include "results/verdict/shedding.h"
+#include "results/verdict/trimming.h"
 
 namespace layercast::inline cli {
 namespace {
@@ -83,6 +84,7 @@ Json alternatives_json(const Alternatives& alternatives) {
           {"top_target", or_null(alternatives.top_target)},
           {"coverage", or_null(alternatives.coverage)},
           {"spread_ms", or_null(alternatives.spread_ms)},
+          {"capped", alternatives.capped ? Json(true) : Json()},
           {"shed_peaks", alternatives.shed_peaks ? Json(true) : Json()}};
 }
 
@@ -119,6 +121,7 @@ void print_plan_json(const PlanReport& report) {
                                   {"shed", shedding_json(report.peaks.shed[index])},
                                   {"traces", trace_sources(scenario.groups[index].loss)}});
   }
+  json.update(trimming_json(scenario));
   if (report.cheaper) {
     json["cheaper_decoding"] = {{"budget", report.cheaper->budget},
                                 {"times_faster", report.cheaper->times_faster}};

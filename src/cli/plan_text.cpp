@@ -9,6 +9,7 @@
 #include "core/planner/probability/chance.h"
 #include "core/planner/probability/run_risk.h"
 #include "results/export/cost_json.h"
+#include "results/verdict/trimming.h"
 #include "results/verdict/words.h"
 
 namespace layercast::inline cli {
@@ -126,6 +127,11 @@ std::vector<std::string> remedies(const PlanReport& report, const Alternatives& 
   std::vector<std::string> lines;
   if (assessment.min_budget) {
     if (const auto offer = budget_offer(scenario, *assessment.min_budget)) lines.push_back(*offer);
+  }
+  if (alternatives.capped) {
+    lines.push_back(
+        fmt::format("video.capped = true, which cuts the peaks and keeps at least {} of the bytes",
+                    exact_percent(scenario.video.keep_bytes)));
   }
   if (alternatives.shed_peaks) {
     lines.emplace_back(
@@ -372,7 +378,8 @@ std::string headline(const PlanReport& report) {
 
 std::string budget_text(const PlanReport& report) {
   const bool is_hopeless = !report.assessment.feasible && !report.assessment.min_budget;
-  return headline(report) + needs_text(report) + (is_hopeless ? obstacle_text(report) : "");
+  return headline(report) + needs_text(report) + cap_text(report.scenario) +
+         (is_hopeless ? obstacle_text(report) : "");
 }
 
 std::string offers_text(const PlanReport& report) {

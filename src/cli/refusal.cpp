@@ -4,6 +4,7 @@
 #include "cli/progress_line.h"
 #include "cli/scenario_options.h"
 #include "results/verdict/shedding.h"
+#include "results/verdict/trimming.h"
 
 namespace layercast::inline cli {
 
@@ -11,6 +12,7 @@ bool refuse_small_budget(const Planner& planner, bool json) {
   if (must_refuse(planner, progress_line())) return print_plan(planner, {.json = json});
   if (const auto note = shedding_note(planner.scenario(), peaks_of(planner).shed))
     print_notes({*note});
+  if (const auto note = trimming_note(planner.scenario())) print_notes({*note});
   return false;
 }
 

@@ -2,6 +2,7 @@
 
 #include "core/coding/encoder.h"
 #include "core/planner/run/planner_memory.h"
+#include "core/planner/video/cap_choice.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -33,7 +34,9 @@ Plan plan_with(const Planner& planner, RunId run, std::uint32_t segment,
 }  // namespace
 
 Planner::Planner(const Scenario& scenario)
-    : memory_(std::make_unique<Memory>(scenario, FixedSpread{scenario.spread_ms}, "")) {}
+    : memory_(
+          std::make_unique<Memory>(with_cap_chosen(scenario), FixedSpread{scenario.spread_ms}, "")) {
+}
 
 Planner::Planner(const Scenario& scenario, std::string_view hint)
     : memory_(std::make_unique<Memory>(

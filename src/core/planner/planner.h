@@ -22,6 +22,7 @@
 //                                                             +--> it keeps them
 //
 // A run of one size is its own cover. A run that sheds peaks has none, and is judged on its mean.
+// A capped video is cut first, and then planned like any other.                 video/cap_choice.h
 //
 //   1. The smallest budget, with no weight on the bitrate.                run/smallest_budget.h
 //      The tables estimate it, the profile is fitted there, and the loop then tries the budgets
@@ -56,16 +57,17 @@
 
 namespace layercast::inline planner {
 
-// Several threads may use one planner at once. It searches when it is first asked.
+// Several threads may use one planner at once. It chooses a cap at once, where one is wanted, and
+// searches for the rest when it is first asked.
 class Planner {
  public:
   explicit Planner(const Scenario& scenario);
-  // Joins a run that another planner has settled, and keeps the scenario's spread and its edge.
+  // Joins a run that another planner has settled, and keeps the scenario's spread, edge and cap.
   // `hint` is empty, or the hint() of that planner. Throws BadInput otherwise.
   Planner(const Scenario& scenario, std::string_view hint);
   ~Planner();
 
-  // With the spread settled, and the modes of fixed bearers. This is what a run stores.
+  // With the spread, the cap and the modes of fixed bearers settled. This is what a run stores.
   const Scenario& scenario() const;
 
   // What a tower sends, for any sizes. It sheds layers from the top where they are too large.

@@ -122,6 +122,8 @@ Json document_of(const ChannelEvent& event, const Scenario& scenario) {
 
 Json document_of(const Video& video) {
   Json table{{"variation", video.variation}, {"layering_overhead", video.layering_overhead}};
+  if (video.capped) table.update({{"capped", true}, {"keep_bytes", video.keep_bytes}});
+  if (video.cap) table["cap"] = cap_document(*video.cap);
   if (video.files.empty()) {
     table["sizes"] = video.sizes;
   } else {

@@ -6,6 +6,7 @@
 
 #include "core/base/error.h"
 #include "core/scenario/limits.h"
+#include "core/scenario/source.h"
 
 namespace layercast::inline scenario {
 
@@ -17,8 +18,9 @@ std::size_t Scenario::group_of(std::uint32_t phone) const {
 std::vector<double> Scenario::layer_kbps() const {
   std::vector<double> kbps(video.layers());
   for (std::uint32_t segment = 0; segment < segments; ++segment) {
-    std::ranges::transform(kbps, video.sizes[segment % video.sizes.size()], kbps.begin(),
-                           std::plus());
+    const LayerSizes sizes =
+        video.cap ? layer_sizes(*this, segment) : video.sizes[segment % video.sizes.size()];
+    std::ranges::transform(kbps, sizes, kbps.begin(), std::plus());
   }
   std::partial_sum(kbps.begin(), kbps.end(), kbps.begin());
   for (double& rate : kbps) rate = rate * 8 / segments / segment_ms;

@@ -18,6 +18,16 @@ namespace layercast::inline scenario {
 // Each layer's own bytes in a segment.
 using LayerSizes = std::vector<std::uint32_t>;
 
+// A segment is within it if its source packets, each at its layer's weight, fit in `slots`.
+struct Cap {
+  bool operator==(const Cap&) const = default;
+
+  std::uint32_t slots = 0;
+  // For each layer. One that nobody is promised weighs nothing.
+  std::vector<double> slots_per_packet;
+  std::vector<std::uint32_t> packet_bytes;
+};
+
 struct Video {
   // One row for each segment, repeated from the top if the run is longer.
   std::vector<LayerSizes> sizes;
@@ -31,6 +41,13 @@ struct Video {
   std::uint32_t first_layer = 1;
   // The share of bitrate that layered encoding costs over one stream.
   double layering_overhead = 0;
+  // The encoder obeys the plan's cap, so that peaks no longer set the budget. It is off, because it
+  // costs picture. Turn it on where the encoder can be steered. See journal/cap.md.
+  bool capped = false;
+  // The least share of the bytes that a cap must leave.
+  double keep_bytes = 0.95;
+  // Unset until the planner has chosen.
+  std::optional<Cap> cap;
 
   std::uint32_t layers() const { return static_cast<std::uint32_t>(sizes.front().size()); }
 };

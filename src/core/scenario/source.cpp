@@ -11,6 +11,7 @@
 #include "core/base/random.h"
 #include "core/coding/air.h"
 #include "core/coding/checksum.h"
+#include "core/scenario/cap.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -79,7 +80,7 @@ Path layer_file(const Video& video, std::uint32_t segment, std::uint32_t layer) 
   return pattern;
 }
 
-LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment) {
+LayerSizes uncut_sizes(const Scenario& scenario, std::uint32_t segment) {
   const Video& video = scenario.video;
   LayerSizes sizes = video.sizes[segment % video.sizes.size()];
   Random random(Stream::kLayerSizes, {scenario.seed, segment});
@@ -88,6 +89,11 @@ LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment) {
     size = static_cast<std::uint32_t>(std::round(size * factor));
   }
   return sizes;
+}
+
+LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment) {
+  const std::optional<Cap>& cap = scenario.video.cap;
+  return cap ? cut_to_cap(*cap, uncut_sizes(scenario, segment)) : uncut_sizes(scenario, segment);
 }
 
 double video_kbps(const Scenario& scenario) { return scenario.layer_kbps().back(); }

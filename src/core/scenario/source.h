@@ -18,6 +18,8 @@ std::string counting_from(std::string pattern, const std::string& name, const st
 // Fills in the {segment} and {layer} of Video::files. Here, both count from 0.
 Path layer_file(const Video& video, std::uint32_t segment, std::uint32_t layer);
 
+// Before any cap, and as they go on air.
+LayerSizes uncut_sizes(const Scenario& scenario, std::uint32_t segment);
 LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment);
 
 // The bitrate of all layers together, as a mean over the run's segments.

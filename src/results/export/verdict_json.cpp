@@ -5,6 +5,7 @@
 #include "core/scenario/schema/schema.h"
 #include "results/export/json.h"
 #include "results/verdict/shedding.h"
+#include "results/verdict/trimming.h"
 
 namespace layercast::inline results {
 namespace {
@@ -244,6 +245,7 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
             {"groups", groups},
             {"worst_phones", phones_json(scenario, verdict.worst.by_share)},
             {"longest_misses", phones_json(scenario, verdict.worst.by_longest_miss)}};
+  json.update(trimming_json(scenario));
   json.update(incidents_json(scenario, verdict));
   return json;
 }

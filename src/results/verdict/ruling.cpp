@@ -9,6 +9,7 @@
 #include "core/base/bytes.h"
 #include "core/scenario/file/trace_spots.h"
 #include "results/verdict/shedding.h"
+#include "results/verdict/trimming.h"
 #include "results/verdict/words.h"
 
 namespace layercast::inline results {
@@ -210,6 +211,7 @@ Sentences notes_on(const RunSettings& settings, const Verdict& verdict) {
     notes.emplace_back("The plans were frozen: they are for the channels in the scenario's file.");
   }
   if (const auto note = shedding_note(scenario, verdict.shed)) notes.push_back(*note);
+  if (const auto note = trimming_note(scenario)) notes.push_back(*note);
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     note_on_group(scenario, scenario.groups[index], verdict.totals.groups[index], notes);
   }

@@ -5,6 +5,7 @@
 #include "results/export/cost_json.h"
 #include "results/export/json.h"
 #include "results/export/verdict_json.h"
+#include "results/verdict/trimming.h"
 
 namespace layercast::inline sweep {
 namespace {
@@ -59,6 +60,7 @@ Json predictions_json(const Planner& planner, const Assessment& found) {
              {"video_kbps", video_kbps(scenario)},
              {"spread_ms", scenario.spread().ms}};
   if (scenario.carrier) point.update(carrier_json(scenario, found.min_budget));
+  point.update(trimming_json(scenario));
   for (const LayerAllocation& layer : found.limiting.allocation.layers) {
     point["layers"].push_back(layer_json(scenario, layer));
   }

@@ -87,7 +87,7 @@ void Sweep::plan(bool with_rivals, std::uint32_t threads, const Progress& progre
     if (with_rivals)
       found["compare"] = rivals_json(planner.scenario(), compare(planner, assessment));
     settled_[point] = {planner.scenario().spread(), planner.scenario().coding.modes,
-                       planner.hint()};
+                       planner.hint(), planner.scenario().video.cap};
     const std::lock_guard lock(mutex);
     findings_["points"][point].update(found);
     progress("Planning points", ++done, grid_.points());
@@ -101,6 +101,7 @@ void Sweep::simulate(const Path& directory, std::uint32_t threads, const Progres
     scenario.spread_ms = settled_[point].spread.ms;
     scenario.spread_edge = settled_[point].spread.edge_percent;
     scenario.coding.modes = settled_[point].modes;
+    scenario.video.cap = settled_[point].cap;
     const Planner planner(scenario, settled_[point].hint);
     RunDirectory run = RunDirectory::create(directory / std::to_string(point + 1),
                                             {.id = random_id(),

@@ -39,6 +39,7 @@ class Sweep {
     Spread spread;
     std::vector<std::uint8_t> modes;
     std::string hint;
+    std::optional<Cap> cap;
   };
 
   LoadedScenario load(std::size_t point) const;

@@ -8,6 +8,8 @@
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/run/prices.h"
+#include "core/planner/video/cap_choice.h"
+#include "core/scenario/cap.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -39,8 +41,7 @@ std::optional<double> share_of(std::optional<std::uint32_t> part, std::int64_t w
 
 bool fits(const Scenario& scenario) {
   if (!scenario.coding.packets.empty()) return Planner(scenario).memory().keeps_promises();
-  return Planner::Memory(scenario, {scenario.spread_ms}, "", scenario.budget)
-      .has_room(scenario.shed_peaks);
+  return has_room_for(with_lowest_cap(scenario));
 }
 
 class OfferSearch {
@@ -70,6 +71,7 @@ class OfferSearch {
         [&] { found.limiting_target = highest(lower_target, 0, target, 1); },
         [&] { found.top_target = highest(limit_targets, 1, top, 1); },
         [&] { found.spread_ms = longest_spread(); },
+        [&] { found.capped = fits_when_capped(); },
         [&] { found.no_margin = fits_in(memory_.without_margin(), scenario_.shed_peaks); },
         [&] { found.shed_peaks = needed_.policy.uses_covers() && fits_in(memory_, true); }};
     in_parallel(searches_.size(),
@@ -112,7 +114,7 @@ class OfferSearch {
     };
     std::optional<std::uint32_t> cut =
         least_cut(std::lround(end * (1 - share)), 1, [&](const Scenario& changed) {
-          return has_own_packets_ ? fits(changed) : seems_to_fit(changed);
+          return has_own_packets_ ? fits(changed) : seems_to_fit(with_cap_tightened(changed));
         });
     if (cut && !has_own_packets_) cut = least_cut(*cut, *cut, fits);
     return cut ? std::optional<std::uint32_t>(end - *cut) : std::nullopt;
@@ -127,9 +129,19 @@ class OfferSearch {
     return may_help && fits(changed) ? changed.spread_ms : std::nullopt;
   }
 
+  // With constant sizes a cap is only a smaller video, which has an offer of its own.
+  bool fits_when_capped() const {
+    if (scenario_.video.capped || !scenario_.video.files.empty() || has_own_packets_ ||
+        memory_.problem().classes().size() == 1)
+      return false;
+    Scenario changed = scenario_;
+    changed.video.capped = true;
+    return fits(changed);
+  }
+
   // The plan that a refusal shows has already taken these searches.
   bool fits_in(Planner::Memory& memory, bool shed_peaks) const {
-    if (!has_own_packets_) return memory.has_room(shed_peaks);
+    if (!has_own_packets_ && !scenario_.video.capped) return memory.has_room(shed_peaks);
     Scenario changed = memory.assumed();
     changed.shed_peaks = shed_peaks;
     return fits(changed);

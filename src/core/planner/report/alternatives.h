@@ -14,6 +14,8 @@ struct Alternatives {
   bool no_margin = false;
   // Whether planning for the run's mean would do.
   bool shed_peaks = false;
+  // Whether an encoder that obeys a cap would do, and keep `keep_bytes`.
+  bool capped = false;
   // The largest share of every layer's bitrate, in whole percent.
   std::optional<double> video_share;
   // The highest target for the limiting group.

@@ -6,6 +6,7 @@
 #include "core/coding/air.h"
 #include "core/planner/run/best_bitrate.h"
 #include "core/planner/run/planner_memory.h"
+#include "core/planner/video/cap_choice.h"
 #include "core/scenario/source.h"
 
 namespace layercast::inline planner {
@@ -82,7 +83,11 @@ Assessment assess(const Planner& planner, const Progress& progress) {
   std::optional<std::uint32_t> at_promise;
   side_by_side(
       threads_for(eased.given().budget), [&] { assessment = assess_plan(planner, progress); },
-      [&] { at_promise = &eased != &planner.memory() ? eased.min_slots() : std::nullopt; });
+      [&] {
+        if (&eased == &planner.memory()) return;
+        // A cap has other weights without the margin.
+        at_promise = eased.given().video.capped ? min_budget(eased.given()) : eased.min_slots();
+      });
   assessment.min_budget_at_promise = at_promise.value_or(~0U) < assessment.min_budget.value_or(~0U)
                                          ? at_promise
                                          : assessment.min_budget;
@@ -94,7 +99,7 @@ bool is_refused(const Scenario& scenario, const Assessment& assessment) {
 }
 
 std::optional<std::uint32_t> min_budget(const Scenario& scenario) {
-  return Planner::Memory(scenario, {scenario.spread_ms}, "").min_slots();
+  return Planner::Memory(with_lowest_cap(scenario), {scenario.spread_ms}, "").min_slots();
 }
 
 }  // namespace layercast::inline planner

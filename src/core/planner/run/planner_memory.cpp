@@ -7,6 +7,7 @@
 #include "core/planner/report/prediction.h"
 #include "core/planner/run/best_bitrate.h"
 #include "core/planner/run/code_choice.h"
+#include "core/scenario/cap.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -141,6 +142,8 @@ const Planner::Memory::Search& Planner::Memory::search(const Progress& progress)
     found.leanest = least.slots() == budgets().least().slots() ? leanest() : least.certified;
     if (found.is_best_effort && found.certified && given_.budget < found.min_slots().value_or(~0U))
       found.leanest = found.certified;
+    if (auto cut = leanest_when_cut(); slots_of(cut).value_or(~0U) < found.min_slots().value_or(~0U))
+      found.leanest = std::move(cut);
     progress(kTask, 2, 2);
     return found;
   });
@@ -187,6 +190,14 @@ const std::optional<CertifiedRun>& Planner::Memory::leanest() {
     }
     return found;
   });
+}
+
+std::optional<CertifiedRun> Planner::Memory::leanest_when_cut() {
+  if (!given_.video.cap) return std::nullopt;
+  Memory& cut = *most_cut_.get(
+      [&] { return std::make_unique<Memory>(with_cap_tightened(given_), fixed_, ""); });
+  if (cut.given_.video.cap->slots >= given_.video.cap->slots) return std::nullopt;
+  return cut.leanest();
 }
 
 std::optional<std::uint32_t> Planner::Memory::min_slots() {
@@ -250,6 +261,11 @@ std::optional<Allocation> Planner::Memory::certified_alone(const LayerSizes& siz
   const std::optional<CertifiedRun> found = certified_for(sizes, with_room_for(start, sizes));
   if (!found) return std::nullopt;
   return over_whole_budget(found->run->allocation(0), found->run->block(), given_.budget);
+}
+
+bool has_room_for(const Scenario& scenario) {
+  return Planner::Memory(scenario, {scenario.spread_ms}, "", scenario.budget)
+      .has_room(scenario.shed_peaks);
 }
 
 bool is_insisted_on(const Scenario& scenario) {

@@ -83,6 +83,8 @@ class Planner::Memory {
   // How often each group may fail under a policy that aimed at less.
   std::vector<double> allowed(const Policy& policy);
   const std::optional<CertifiedRun>& leanest();
+  // The same under the lowest cap that keeps `keep_bytes`. Nothing unless the run's cap is higher.
+  std::optional<CertifiedRun> leanest_when_cut();
 
   Scenario given_;
   FixedSpread fixed_;
@@ -91,6 +93,7 @@ class Planner::Memory {
   Problem problem_;
   std::optional<Decision> hinted_;
   MadeOnce<std::unique_ptr<Memory>> without_margin_;
+  MadeOnce<std::unique_ptr<Memory>> most_cut_;
   // For each segment, and for the run's mean.
   std::array<MadeOnce<std::vector<SmallestBudget>>, 2> smallest_;
   MadeOnce<std::optional<CertifiedRun>> leanest_;
@@ -100,6 +103,9 @@ class Planner::Memory {
   MadeOnce<Scenario> settled_;
   MadeOnce<Block> block_;
 };
+
+// Whether the budget has a certificate for the video as it is, in packets of the planner's choice.
+bool has_room_for(const Scenario& scenario);
 
 // Whether the user takes what the budget gives: with best effort, or with packets of their own.
 bool is_insisted_on(const Scenario& scenario);

@@ -61,6 +61,9 @@ std::optional<AirWindows> read_air(const Setting& table, const Scenario& scenari
                                    const Attachments& attachments);
 // The video also settles `segments`, if the document does not.
 void read_video(const Setting& document, Scenario& scenario, Attachments& attachments);
+void read_capping(const Setting& table, bool is_stored, Video& video);
+// As a run stores it, and as `plan` prints it.
+nlohmann::json cap_document(const Cap& cap);
 Coding read_coding(const Setting& table, const Scenario& scenario);
 std::vector<Group> read_groups(const Setting& document, const Scenario& scenario,
                                Attachments& attachments);

@@ -80,7 +80,7 @@ Field read_field(const Setting& field) {
 void read_video(const Setting& document, Scenario& scenario, Attachments& attachments) {
   const Setting table = document["video"];
   table.allow_only({"layer_kbps", "layer_packets", "sizes", "columns", "files", "variation",
-                    "layering_overhead"});
+                    "layering_overhead", "capped", "keep_bytes", "cap"});
   const std::optional<std::string_view> key = table.at_most_one_of(kVideoSources);
   if (!key) table.refuse("needs " + one_of(kVideoSources));
   const Setting source = table[*key];
@@ -102,6 +102,7 @@ void read_video(const Setting& document, Scenario& scenario, Attachments& attach
   if (const Setting overhead = table["layering_overhead"]) {
     video.layering_overhead = overhead.number(Bounds::below(0, 1));
   }
+  read_capping(table, attachments.are_stored(), video);
   for (const LayerSizes& row : video.sizes) {
     check_layer_bytes(source, std::ranges::max(row) * (1 + video.variation), scenario);
   }
@@ -126,6 +127,8 @@ Coding read_coding(const Setting& table, const Scenario& scenario) {
   for (const Setting& mode : for_each_layer(table["mode"], scenario.video)) {
     coding.modes.push_back(static_cast<std::uint8_t>(mode.choice(mode_names(mode, scenario))));
   }
+  if (scenario.video.capped && !coding.packets.empty())
+    table["packets"].refuse("cannot go with video.capped, whose cap is for the planner's packets");
   const std::uint32_t slots = std::reduce(coding.packets.begin(), coding.packets.end());
   if (slots > scenario.budget) {
     table["packets"].refuse("takes " + counted(slots, "slot") + ", but the budget is " +

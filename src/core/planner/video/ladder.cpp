@@ -1,0 +1,51 @@
+#include "core/planner/video/ladder.h"
+
+#include <algorithm>
+
+#include "core/planner/run/bisection.h"
+#include "core/planner/run/planner_memory.h"
+#include "core/scenario/cap.h"
+#include "core/scenario/limits.h"
+
+namespace layercast::inline planner {
+
+Scenario at_mean_sizes(Scenario scenario) {
+  Video& video = scenario.video;
+  video.capped = false;
+  video.cap.reset();
+  const LayerSizes mean = Problem(scenario).mean_sizes();
+  video.sizes.assign(1, mean);
+  video.variation = 0;
+  video.files.clear();
+  video.hashes.clear();
+  scenario.coding.packets.clear();
+  return scenario;
+}
+
+// It searches the bytes of the largest layer, from the most that the limits allow.
+std::optional<LayerSizes> highest_ladder(const Scenario& scenario) {
+  constexpr std::int64_t kParts = 400;
+  Scenario steady = at_mean_sizes(scenario);
+  const LayerSizes mean = steady.video.sizes.front();
+  const std::int64_t now = std::ranges::max(mean);
+  if (now == 0) return std::nullopt;
+  std::int64_t most = std::int64_t{kMaxLayerPackets} * steady.packet_bytes;
+  for (const Mode& mode : steady.modes)
+    most = std::min(most, std::int64_t{kMaxLayerPackets} * mode.packet_bytes);
+
+  const std::optional<std::uint32_t> needed =
+      Planner::Memory(steady, {steady.spread_ms}, "").min_slots();
+  const std::int64_t guess = std::min(most, now * steady.budget / needed.value_or(steady.budget));
+  const auto fits_without = [&](std::int64_t bytes) {
+    steady.video.sizes.front() = with_largest_layer(mean, most - bytes);
+    return has_room_for(steady);
+  };
+  // The search's grain must not take away from a video that fits as it is.
+  const std::int64_t least = now <= most && fits_without(most - now) ? now : 1;
+  const std::optional<std::uint32_t> cut =
+      first_enough(most - guess, 0, most - least, fits_without, 1 + guess / kParts);
+  if (!cut) return std::nullopt;
+  return with_largest_layer(mean, most - *cut);
+}
+
+}  // namespace layercast::inline planner

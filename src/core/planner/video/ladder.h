@@ -1,0 +1,17 @@
+// The largest video of constant sizes that a budget carries.
+#pragma once
+
+#include <optional>
+
+#include "core/scenario/scenario.h"
+
+namespace layercast::inline planner {
+
+// With the uncut video's mean sizes in every segment, and the packets left to the planner.
+Scenario at_mean_sizes(Scenario scenario);
+
+// In the proportions of those, to 0.25%. They have been planned and certified in the scenario's
+// budget. Nothing if no video fits.
+std::optional<LayerSizes> highest_ladder(const Scenario& scenario);
+
+}  // namespace layercast::inline planner
