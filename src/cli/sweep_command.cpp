@@ -76,10 +76,15 @@ void print_points(const Sweep& sweep, bool simulated) {
                "Mean kbit/s",
                "Multiply-adds",
                "Lowest group"};
-  bool has_carrier = false;
-  for (const Json& point : sweep.findings()["points"])
-    has_carrier |= point.contains("carrier_share");
+  const Json& points = sweep.findings()["points"];
+  const auto any_has = [&](const char* key) {
+    return std::any_of(points.begin(), points.end(),
+                       [&](const Json& point) { return point.contains(key); });
+  };
+  const bool has_carrier = any_has("carrier_share");
   if (has_carrier) headings.insert(headings.begin() + 2, "Of the carrier");
+  const bool has_caps = any_has("bytes_kept");
+  if (has_caps) headings.emplace_back("Bytes kept");
   if (simulated) headings.insert(headings.end(), {"Measured", "Verdict"});
   print_rows(sweep, headings, [&](const Json& point) {
     Row row{point["feasible"].get<bool>() ? "yes" : "no",
@@ -92,6 +97,7 @@ void print_points(const Sweep& sweep, bool simulated) {
             rounded(point["mean_multiply_adds"]),
             lowest(point, "predicted")};
     if (has_carrier) row.insert(row.begin() + 2, carrier_taken(point));
+    if (has_caps) row.push_back(percent(point.value("bytes_kept", 1.0)));
     if (simulated)
       row.insert(row.end(), {lowest(point, "measured"), point["verdict"].get<std::string>()});
     return row;

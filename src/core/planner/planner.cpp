@@ -34,9 +34,8 @@ Plan plan_with(const Planner& planner, RunId run, std::uint32_t segment,
 }  // namespace
 
 Planner::Planner(const Scenario& scenario)
-    : memory_(
-          std::make_unique<Memory>(with_cap_chosen(scenario), FixedSpread{scenario.spread_ms}, "")) {
-}
+    : memory_(std::make_unique<Memory>(with_cap_chosen(scenario), FixedSpread{scenario.spread_ms},
+                                       "")) {}
 
 Planner::Planner(const Scenario& scenario, std::string_view hint)
     : memory_(std::make_unique<Memory>(

@@ -4,14 +4,12 @@
 
 #include <algorithm>
 #include <bit>
-#include <cmath>
 #include <cstring>
 
 #include "core/base/error.h"
 #include "core/base/random.h"
 #include "core/coding/air.h"
 #include "core/coding/checksum.h"
-#include "core/scenario/cap.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -78,22 +76,6 @@ Path layer_file(const Video& video, std::uint32_t segment, std::uint32_t layer) 
   fill_in(pattern, "segment", segment);
   fill_in(pattern, "layer", video.first_layer + layer);
   return pattern;
-}
-
-LayerSizes uncut_sizes(const Scenario& scenario, std::uint32_t segment) {
-  const Video& video = scenario.video;
-  LayerSizes sizes = video.sizes[segment % video.sizes.size()];
-  Random random(Stream::kLayerSizes, {scenario.seed, segment});
-  for (std::uint32_t& size : sizes) {
-    const double factor = 1 + video.variation * (2 * random.uniform() - 1);
-    size = static_cast<std::uint32_t>(std::round(size * factor));
-  }
-  return sizes;
-}
-
-LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment) {
-  const std::optional<Cap>& cap = scenario.video.cap;
-  return cap ? cut_to_cap(*cap, uncut_sizes(scenario, segment)) : uncut_sizes(scenario, segment);
 }
 
 double video_kbps(const Scenario& scenario) { return scenario.layer_kbps().back(); }

@@ -1,11 +1,11 @@
 #include "study/sweep/point_json.h"
 
 #include "core/planner/report/peaks.h"
+#include "core/scenario/cap.h"
 #include "core/scenario/source.h"
 #include "results/export/cost_json.h"
 #include "results/export/json.h"
 #include "results/export/verdict_json.h"
-#include "results/verdict/trimming.h"
 
 namespace layercast::inline sweep {
 namespace {
@@ -60,7 +60,12 @@ Json predictions_json(const Planner& planner, const Assessment& found) {
              {"video_kbps", video_kbps(scenario)},
              {"spread_ms", scenario.spread().ms}};
   if (scenario.carrier) point.update(carrier_json(scenario, found.min_budget));
-  point.update(trimming_json(scenario));
+  if (const std::optional<Trimmed> trimmed = trimmed_by_cap(scenario)) {
+    point.update({{"cap_slots", scenario.video.cap->slots},
+                  {"trimmed_segments", trimmed->segments},
+                  {"bytes_kept", trimmed->bytes_kept},
+                  {"worst_cut", trimmed->worst_cut}});
+  }
   for (const LayerAllocation& layer : found.limiting.allocation.layers) {
     point["layers"].push_back(layer_json(scenario, layer));
   }

@@ -27,6 +27,8 @@ struct Contest {
         min_slots(planner.memory().search().min_slots()),
         fixed(planner.memory().fixed_spread()),
         overhead(scenario.video.layering_overhead) {
+    // All send the same video: the one that the plan's cap leaves.
+    given.video.capped = false;
     given.coding.packets.clear();
     scenario.coding.packets.clear();
   }
@@ -236,6 +238,7 @@ std::vector<Comparison> compare(const Planner& planner, const Assessment& assess
   std::vector<Comparison> rows(1 + kRivals.size());
   rows.front() = {"layered", assessment.min_budget, truth ? truth->mean_kbps : assessment.mean_kbps,
                   least_success(contest.scenario, truth ? truth->groups : assessment.groups)};
+  if (contest.given.video.cap) rows.front().min_budget = planner.memory().min_slots();
   progress(kTask, 0, 1);
   in_parallel(kRivals.size(),
               threads_for(std::max(contest.scenario.budget, 2 * assessment.min_budget.value_or(0))),

@@ -142,8 +142,8 @@ const Planner::Memory::Search& Planner::Memory::search(const Progress& progress)
     found.leanest = least.slots() == budgets().least().slots() ? leanest() : least.certified;
     if (found.is_best_effort && found.certified && given_.budget < found.min_slots().value_or(~0U))
       found.leanest = found.certified;
-    if (auto cut = leanest_when_cut(); slots_of(cut).value_or(~0U) < found.min_slots().value_or(~0U))
-      found.leanest = std::move(cut);
+    const std::optional<CertifiedRun> cut = leanest_when_cut();
+    if (slots_of(cut).value_or(~0U) < found.min_slots().value_or(~0U)) found.leanest = cut;
     progress(kTask, 2, 2);
     return found;
   });
@@ -193,7 +193,7 @@ const std::optional<CertifiedRun>& Planner::Memory::leanest() {
 }
 
 std::optional<CertifiedRun> Planner::Memory::leanest_when_cut() {
-  if (!given_.video.cap) return std::nullopt;
+  if (!given_.video.capped || !given_.video.cap) return std::nullopt;
   Memory& cut = *most_cut_.get(
       [&] { return std::make_unique<Memory>(with_cap_tightened(given_), fixed_, ""); });
   if (cut.given_.video.cap->slots >= given_.video.cap->slots) return std::nullopt;

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "core/planner/probability/run_risk.h"
+#include "core/planner/report/prediction.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/video/ladder.h"
@@ -33,6 +35,31 @@ std::optional<Cap> weights_for(const Scenario& scenario) {
   return cap;
 }
 
+// A run that has no certificate counts as sure to miss.
+double risk_in_budget(const Scenario& scenario) {
+  Planner::Memory memory(scenario, {scenario.spread_ms}, "");
+  const std::optional<CertifiedRun>& found = memory.search().certified;
+  return found ? predict(memory.assumed(), *found->run, found->findings).risk : 1;
+}
+
+// A low risk goes before the bitrate, so the cap falls as far as that takes, while it helps.
+std::uint32_t slots_at_low_risk(Scenario scenario, std::uint32_t lowest, std::uint32_t grain) {
+  constexpr double kHardlyMore = 1.25;
+  const std::uint32_t highest = scenario.video.cap->slots;
+  if (highest == lowest) return highest;
+  const auto risk_at = [&](std::uint32_t slots) {
+    scenario.video.cap->slots = slots;
+    return risk_in_budget(scenario);
+  };
+  const double at_highest = risk_at(highest);
+  if (at_highest <= kAcceptedRisk) return highest;
+  const double accepted = std::max(kAcceptedRisk, kHardlyMore * risk_at(lowest));
+  const auto is_accepted = [&](double risk) { return risk <= accepted && risk < 1; };
+  if (is_accepted(at_highest)) return highest;
+  return last_for_which(
+      lowest, highest, [&](std::int64_t slots) { return is_accepted(risk_at(slots)); }, grain);
+}
+
 }  // namespace
 
 Scenario with_lowest_cap(Scenario scenario) {
@@ -52,12 +79,14 @@ Scenario with_cap_chosen(Scenario scenario) {
     cap.slots = uncut - slots;
     return has_room_for(scenario);
   };
+  const std::uint32_t grain = 1 + scenario.budget / kParts;
   const std::optional<std::uint32_t> cut =
-      first_enough(std::int64_t{uncut} - scenario.budget, 0, uncut - lowest, fits_without,
-                   1 + scenario.budget / kParts);
+      first_enough(std::int64_t{uncut} - scenario.budget, 0, uncut - lowest, fits_without, grain);
   cap.slots = cut ? uncut - *cut : lowest;
+  cap.slots = slots_at_low_risk(scenario, lowest, grain);
+  if (!cut || cap.slots < uncut) return scenario;
   // No segment of the run comes up to the budget, but a live encoder's may.
-  if (const auto ladder = cut == 0U ? highest_ladder(scenario) : std::nullopt)
+  if (const std::optional<LayerSizes> ladder = highest_ladder(scenario))
     cap.slots = std::max(uncut, weighted_slots(cap, *ladder));
   return scenario;
 }

@@ -14,8 +14,8 @@ namespace layercast::inline planner {
 // With the lowest cap that keeps `keep_bytes`, weighed anew. It is the same for every budget.
 Scenario with_lowest_cap(Scenario scenario);
 
-// With the highest cap whose run has a certificate in the budget, to 0.25%, or else with the
-// lowest. A cap that the scenario already has stays.
+// With the highest cap whose run has a certificate and a low risk in the budget, to 0.25%, or else
+// with the lowest. A cap that the scenario already has stays.
 Scenario with_cap_chosen(Scenario scenario);
 
 // Any sizes, cut to the run's cap if it has one, and further in steps of 1% until they have a
