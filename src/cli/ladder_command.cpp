@@ -1,0 +1,96 @@
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "cli/command.h"
+#include "cli/progress_line.h"
+#include "cli/scenario_options.h"
+#include "cli/table.h"
+#include "core/planner/video/ladder.h"
+#include "core/scenario/wording.h"
+#include "results/export/json.h"
+
+namespace layercast::inline cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Rounded down, as FFmpeg takes it.
+std::string bits_text(std::uint64_t bits) {
+  return bits < 1000 ? std::to_string(bits) : fmt::format("{}k", bits / 1000);
+}
+
+// In any stretch of time, an encoder with a buffer model (VBV) gives at most its buffer and what
+// its rate adds meanwhile. So the two share a segment's bytes.
+std::string encoder_options(std::uint64_t bytes, std::uint32_t segment_ms) {
+  constexpr std::uint64_t kBuffersInSegment = 5;
+  const std::uint64_t buffer = 8 * bytes / kBuffersInSegment;
+  const std::uint64_t rate = (8 * bytes - buffer) * 1000 / segment_ms;
+  return fmt::format("-maxrate {} -bufsize {}", bits_text(rate), bits_text(buffer));
+}
+
+void print_ladder(const Scenario& scenario, std::uint32_t promised_layers) {
+  const LayerSizes& sizes = scenario.video.sizes.front();
+  fmt::print("{}: a budget of {} carries up to\n\n  layer_kbps = [{:.12g}]\n\n", scenario.name,
+             counted(scenario.budget, "slot"), fmt::join(scenario.layer_kbps(), ", "));
+  std::vector<Row> rows{{"Layer", "Encoder, for its own bytes", "Bytes in a segment"}};
+  for (const std::uint32_t bytes : sizes) {
+    rows.push_back({std::to_string(rows.size()),
+                    bytes == 0 ? "empty" : encoder_options(bytes, scenario.segment_ms),
+                    with_commas(bytes)});
+  }
+  print_table(rows, 2);
+  fmt::print(
+      "\nThese limits are for every segment, and not for the mean. They keep plan_for and no "
+      "more:\n`layercast plan` gives the risk that is left.\n");
+  if (promised_layers < sizes.size())
+    fmt::print("Nobody is promised a layer above {}, so those may not be sent.\n", promised_layers);
+}
+
+class LadderCommand : public Command {
+ public:
+  void declare(Options& options) override {
+    scenario_.declare(options);
+    options.flag("--json", json_, "Print one JSON object");
+  }
+
+  ExitStatus run() override {
+    if (scenario_.request().best_effort)
+      throw BadInput("--best-effort does not apply: a ladder always keeps the promises");
+    Scenario scenario = at_mean_sizes(scenario_.load());
+    LayerSizes& sizes = scenario.video.sizes.front();
+    const std::uint32_t promised =
+        std::ranges::max(scenario.groups, {}, &Group::target_layer).target_layer;
+    if (std::count(sizes.begin(), sizes.begin() + promised, 0U) == promised)
+      throw BadInput("no group is promised any bytes, so nothing limits them; set a target_layer");
+
+    const std::optional<LayerSizes> highest = highest_ladder(scenario);
+    if (highest) {
+      sizes = *highest;
+    } else {
+      announce(fmt::format("{}: a budget of {} keeps the promises at no bitrate.", scenario.name,
+                           counted(scenario.budget, "slot")));
+    }
+    if (json_) {
+      const Json json{{"name", scenario.name},
+                      {"budget", scenario.budget},
+                      {"layer_kbps", highest ? Json(scenario.layer_kbps()) : Json()},
+                      {"layer_bytes", or_null(highest)}};
+      fmt::print("{}\n", json_text(json));
+    } else if (highest) {
+      print_ladder(scenario, promised);
+    }
+    return highest ? ExitStatus::kSuccess : ExitStatus::kBudgetTooSmall;
+  }
+
+ private:
+  ScenarioOptions scenario_;
+  bool json_ = false;
+};
+
+const Registration<LadderCommand> kLadder(
+    "ladder", "Find the highest bitrates that the budget carries, and an encoder's options");
+
+}  // namespace
+}  // namespace layercast::inline cli
