@@ -11,6 +11,15 @@
 
 namespace layercast::inline api {
 
+// What a video encoder should keep each segment within: its layers' source packets, each at its
+// layer's weight, add up to at most `slots`.
+struct EncoderCap {
+  std::uint32_t slots = 0;
+  // For each layer, from the base up.
+  std::vector<double> slots_per_packet;
+  std::vector<std::uint32_t> packet_bytes;
+};
+
 // The same scenario gives the same plans on every CPU. Copies are cheap and share their work, and
 // several threads may use one at once. Times count from the start of segment 0. They end after
 // 292 years or just short of segment 2^32, and asking for a later one throws std::out_of_range.
@@ -36,6 +45,15 @@ class BroadcastPlan {
   // The bytes that the scenario gives each layer of a segment, from the base up. Past the
   // scenario's `segments` they repeat, so `keeps_promises()` holds for each whole round.
   std::vector<std::uint32_t> layer_bytes(std::uint32_t segment) const;
+
+  // Nothing unless the scenario sets `video.capped`, and some budget keeps its promises.
+  // layer_bytes() are within it. It is not proved for all other sizes, so check those below.
+  std::optional<EncoderCap> cap() const;
+  // These layers' bytes, scaled down alike until they are within any cap and have a certificate.
+  // A PacketEncoder accepts the result. Nothing if a hundredth of them has none. Throws
+  // std::invalid_argument unless there is a size for each of the scenario's layers.
+  std::optional<std::vector<std::uint32_t>> cut_to_fit(
+      const std::vector<std::uint32_t>& bytes) const;
 
   // No packet of this segment or a later one is on air before this.
   std::chrono::nanoseconds start(std::uint32_t segment) const;

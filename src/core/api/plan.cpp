@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "core/api/plan_state.h"
+#include "core/planner/video/cap_choice.h"
 #include "core/scenario/source.h"
 
 namespace layercast::inline api {
@@ -43,6 +44,22 @@ bool BroadcastPlan::keeps_promises() const { return state_->assessment.feasible;
 std::vector<std::uint32_t> BroadcastPlan::layer_bytes(std::uint32_t segment) const {
   const Scenario& scenario = state_->planner.scenario();
   return layer_sizes(scenario, segment % scenario.segments);
+}
+
+std::optional<EncoderCap> BroadcastPlan::cap() const {
+  const std::optional<Cap>& chosen = state_->planner.scenario().video.cap;
+  if (!chosen) return std::nullopt;
+  return EncoderCap{chosen->slots, chosen->slots_per_packet, chosen->packet_bytes};
+}
+
+std::optional<std::vector<std::uint32_t>> BroadcastPlan::cut_to_fit(
+    const std::vector<std::uint32_t>& bytes) const {
+  const std::uint32_t layers = state_->planner.scenario().video.layers();
+  if (bytes.size() != layers) {
+    throw std::invalid_argument(
+        fmt::format("there are {} sizes, but the scenario has {} layers", bytes.size(), layers));
+  }
+  return certified_cut(state_->planner, bytes);
 }
 
 std::chrono::nanoseconds BroadcastPlan::start(std::uint32_t segment) const {
