@@ -79,6 +79,7 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [Whole runs](whole-runs.md) | When the collectors may erase a run |
 | [Salvage](salvage.md) | Saving what a damaged store still has |
 | [Each segment](each-segment.md) | A certificate for each segment, and `shed_peaks` |
+| [A cap for the encoder](cap.md) | `video.capped` and `ladder`, and why the covers stay |
 | [Proofs](planner-proofs.md) | Every offset and phase, where a few samples stood for all |
 | [Page server](page-server.md) | Bounding what a stranger can ask |
 | [Refused work](refused-work.md) | What was left out after 0.4.0 |

@@ -32,7 +32,7 @@ std::string encoder_options(std::uint64_t bytes, std::uint32_t segment_ms) {
 
 void print_ladder(const Scenario& scenario, std::uint32_t promised_layers) {
   const LayerSizes& sizes = scenario.video.sizes.front();
-  fmt::print("{}: a budget of {} carries up to\n\n  layer_kbps = [{:.12g}]\n\n", scenario.name,
+  fmt::print("{}: a budget of {} carries up to\n\n  layer_kbps = [{}]\n\n", scenario.name,
              counted(scenario.budget, "slot"), fmt::join(scenario.layer_kbps(), ", "));
   std::vector<Row> rows{{"Layer", "Encoder, for its own bytes", "Bytes in a segment"}};
   for (const std::uint32_t bytes : sizes) {

@@ -12,6 +12,7 @@
 #include "core/planner/evaluation/reach.h"
 #include "core/planner/evaluation/trace_cover.h"
 #include "core/planner/probability/bad_draw.h"
+#include "core/scenario/cap.h"
 #include "results/tally/event_costs.h"
 #include "results/tally/trace_variance.h"
 
@@ -69,14 +70,15 @@ double seat_variance(const Scenario& scenario, const Group& group, const Broadca
   return reach_of(scenario, group, broadcast).variance_over_phones() * (scenario.segments - 1);
 }
 
-// In the plan's packets, if the layers had these sizes times this factor.
+// In the plan's packets, if the layers had these sizes times this factor, and then met any cap.
 double failure_at_sizes(const Scenario& scenario, const Group& group, const Plan& plan,
-                        const LayerSizes& sizes, double factor) {
+                        LayerSizes sizes, double factor) {
+  for (std::uint32_t& bytes : sizes) bytes = static_cast<std::uint32_t>(std::round(factor * bytes));
+  if (scenario.video.cap) sizes = cut_to_cap(*scenario.video.cap, sizes);
   Allocation allocation = plan.allocation;
   for (std::size_t index = 0; index < group.target_layer; ++index) {
     LayerAllocation& layer = allocation.layers[index];
-    layer.source_packets = static_cast<std::uint32_t>(
-        std::ceil(std::round(factor * sizes[index]) / scenario.packet_bytes_in(layer.mode)));
+    layer.source_packets = divide_up(sizes[index], scenario.packet_bytes_in(layer.mode));
     if (layer.source_packets > layer.packets) return 1;
     if (layer.code.shuffled)
       layer.code = shuffled_code(layer.source_packets, layer.packets, layer.code.sturdy);

@@ -48,9 +48,10 @@ Scenario with_true_channels(Scenario scenario) {
   return scenario;
 }
 
-// With the packets and the spread left to the planner.
+// With the packets, the spread and the cap left to the planner.
 Scenario unconstrained(Scenario scenario) {
   scenario.coding.packets.clear();
+  scenario.video.cap.reset();
   scenario.spread_ms.reset();
   scenario.spread_edge = 0;
   return scenario;
@@ -61,7 +62,7 @@ Scenario unconstrained(Scenario scenario) {
 Scenario fit_for_fixed_packets(Scenario scenario) {
   LayerSizes largest(scenario.video.layers());
   for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
-    std::ranges::transform(largest, layer_sizes(scenario, segment), largest.begin(),
+    std::ranges::transform(largest, uncut_sizes(scenario, segment), largest.begin(),
                            std::ranges::max);
   }
   scenario.video = {.sizes = {largest}};
