@@ -11,6 +11,7 @@
 #include "cluster/control/run/collection.h"
 #include "cluster/control/run/kept_runs.h"
 #include "cluster/store/serial.h"
+#include "core/scenario/load.h"
 #include "results/export/json.h"
 #include "results/verdict/verdict.h"
 
@@ -37,6 +38,8 @@ class ReportCommand : public Command {
                      "The --out of a simulate or a run. With --cluster, it may be a new directory");
     options.optional("--write-off", write_offs_,
                      "From now on, count this host's unreported outcomes as not reached");
+    options.optional("--set", settings_,
+                     "Try another player, such as player.hold_s=10; may be repeated");
     options.optional("--cluster", cluster_, "First fetch what DIR lacks from this running cluster");
     options.optional("--run", run_, "The cluster's run to fetch into a new DIR; the latest");
     options.flag("--list", list_, "Only list the cluster's runs");
@@ -60,11 +63,13 @@ class ReportCommand : public Command {
     for (const std::string& name : write_offs_) {
       hosts.insert(host_called(name, run.settings().hosts));
     }
+    const VideoPlayer player = changed_player(run.settings().scenario, settings_);
     if (cluster_) {
       collect(run, hosts);
     } else if (!hosts.empty()) {
       run.write_off(hosts);
     }
+    run.try_player(player);
     return present_verdict(run, json_);
   }
 
@@ -129,6 +134,7 @@ class ReportCommand : public Command {
 
   std::optional<Path> directory_;
   std::vector<std::string> write_offs_;
+  std::vector<std::string> settings_;
   std::optional<Path> cluster_;
   std::optional<std::string> run_;
   bool list_ = false;

@@ -8,6 +8,7 @@
 
 #include "cli/table.h"
 #include "cli/verdict_costs.h"
+#include "core/scenario/wording.h"
 #include "results/verdict/words.h"
 
 namespace layercast::inline cli {
@@ -55,7 +56,7 @@ std::string decimal(double number) { return fmt::format("{:.{}f}", number, numbe
 
 void print_viewers(const Scenario& scenario, const Totals& totals) {
   std::vector<Row> rows{{"Viewers: mean (worst 1%)", "Stalls an hour", "Mean stall",
-                         "Longest stall", "Switches a minute"}};
+                         "Longest stall", "Switches a minute", "Played kbit/s"}};
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     const std::optional<Viewer>& viewer = totals.groups[index].viewer;
     if (!viewer) continue;
@@ -67,11 +68,16 @@ void print_viewers(const Scenario& scenario, const Totals& totals) {
     };
     rows.push_back({scenario.groups[index].name, both(&ViewerFigures::stalls_per_hour),
                     length(viewer->mean_stall_s), length(viewer->all.longest_stall_s),
-                    both(&ViewerFigures::switches_per_minute)});
+                    both(&ViewerFigures::switches_per_minute),
+                    with_commas(std::llround(viewer->played_kbps))});
   }
   if (rows.size() == 1) return;
   fmt::print("\n");
   print_table(rows);
+  if (const VideoPlayer& player = scenario.player; player != VideoPlayer()) {
+    fmt::print("The player has a key frame every {}, and holds for {:g} s before it steps up.\n",
+               counted(player.key_frame_every, "segment"), player.hold_s);
+  }
 }
 
 void add_times(std::vector<Row>& facts, const char* name, const Histogram& times,

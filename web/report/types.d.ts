@@ -23,6 +23,7 @@ interface ViewerFigures {
 
 interface Viewer extends ViewerFigures {
   mean_stall_s: number | null;
+  played_kbps: number;
   worst_1_percent: ViewerFigures;
 }
 
@@ -200,6 +201,7 @@ interface RunReport {
   seed: string;
   promise: number;
   simulated: boolean;
+  player: { key_frame_every: number; hold_s: number };
   phones: number;
   segments: number;
   segments_judged: number;

@@ -12,6 +12,7 @@ function viewerCells(viewer) {
     both((figures) => figure(figures.stalls_per_hour)),
     both((figures) => percent(figures.stalled_share)),
     both((figures) => figure(figures.switches_per_minute)),
+    figure(viewer.played_kbps),
   ];
 }
 
@@ -21,9 +22,12 @@ function viewerCard(report) {
     ...(viewer ? [[named(name), ...viewerCells(viewer)]] : []),
     ...(rest?.viewer ? [[outsideCoverage(), ...viewerCells(rest.viewer)]] : []),
   ]);
+  const { key_frame_every: every, hold_s: hold } = report.player;
   return card("What viewers saw",
     ["In a ", term("stall"), " there is no picture, and at a ", term("switch"), " its quality " +
-      "changes. Of two figures, the first is for the mean phone and the second for the worst 1%."],
+      "changes. Of two figures, the first is for the mean phone and the second for the worst 1%. " +
+      `The player has a key frame every ${duration(every * report.segment_ms / 1000)}, and ` +
+      (hold > 0 ? `holds for ${duration(hold)} before it steps up.` : "steps up at the first.")],
     table(["Group", "Longest stall", "Mean stall", "Stalls an hour", "Time stalled",
-      "Switches a minute"], rows));
+      "Switches a minute", "Played kbit/s"], rows));
 }

@@ -49,6 +49,8 @@ const KNOWN_QUANTITIES = [
   { list: "groups", title: "Time stalled", unit: "of the run", measured: "stalled_share" },
   { list: "groups", title: "Quality switches", unit: "per minute", measured: "switches_per_minute",
     about: "How often the mean phone changes layer." },
+  { list: "groups", title: "Played bitrate", unit: "kbit/s", measured: "played_kbps",
+    about: "What the mean phone's player shows of the layers that it has." },
   { list: "groups", title: "Longest stall of the worst 1%", unit: "seconds",
     measured: "worst_1_percent_longest_stall_s" },
   { list: "groups", title: "Stalls of the worst 1%", unit: "per hour",

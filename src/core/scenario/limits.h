@@ -16,6 +16,7 @@ inline constexpr std::uint32_t kMaxPlanAhead = 10'000;
 inline constexpr std::uint32_t kMaxFaults = 10'000;
 inline constexpr std::uint32_t kMaxEvents = 1'000;
 inline constexpr std::uint32_t kMaxModes = 16;
+inline constexpr double kLongestHoldS = 86'400;
 inline constexpr double kLongestRunS = double{kMaxSegments} * kMaxSegmentMs / 1000;
 inline constexpr std::size_t kMaxNameBytes = 200;
 

@@ -123,6 +123,26 @@ void scale_phones(std::vector<Group>& groups, std::uint32_t old_total, std::uint
 
 }  // namespace
 
+VideoPlayer changed_player(const Scenario& scenario, const std::vector<std::string>& settings) {
+  Document document(fmt::format("player = {{ key_frame_every = {}, hold_s = {} }}",
+                                scenario.player.key_frame_every, scenario.player.hold_s),
+                    "the run's player");
+  for (const std::string& setting : settings) {
+    if (!trimmed(setting).starts_with("player")) {
+      throw BadInput(fmt::format(
+          "--set {}: only player.key_frame_every and player.hold_s can change after a run",
+          setting));
+    }
+    document.set(setting, "--set " + setting);
+  }
+  try {
+    document.root().allow_only({"player"});
+    return read_player(document.root()["player"]);
+  } catch (const BadSetting& error) {
+    throw BadInput(document.locate(error));
+  }
+}
+
 LoadedScenario load_scenario(const ScenarioRequest& request) {
   const auto inputs = request.inputs ? request.inputs : std::make_shared<InputFiles>();
   const Document as_written(inputs->read(request.file, kMaxScenarioFileBytes), request.file);

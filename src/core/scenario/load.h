@@ -47,4 +47,7 @@ struct LoadedScenario {
 // Throws BadInput that names the key, the line and the cause.
 LoadedScenario load_scenario(const ScenarioRequest& request);
 
+// Its player, with each KEY=VALUE applied. Throws BadInput for a key outside [player].
+VideoPlayer changed_player(const Scenario& scenario, const std::vector<std::string>& settings);
+
 }  // namespace layercast::inline scenario

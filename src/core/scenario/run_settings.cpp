@@ -183,6 +183,9 @@ Json document_of(const Scenario& scenario) {
   if (scenario.air) {
     table["air"] = {{"period_ms", scenario.air->period_ms}, {"on_ms", scenario.air->on_ms}};
   }
+  if (const VideoPlayer& player = scenario.player; player != VideoPlayer()) {
+    table["player"] = {{"key_frame_every", player.key_frame_every}, {"hold_s", player.hold_s}};
+  }
   for (const Group& group : scenario.groups)
     table["group"].push_back(document_of(group, scenario.modes));
   for (const ChannelEvent& event : scenario.events)

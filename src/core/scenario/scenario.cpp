@@ -4,6 +4,7 @@
 #include <numeric>
 #include <utility>
 
+#include "core/base/bytes.h"
 #include "core/base/error.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/source.h"
@@ -46,6 +47,12 @@ std::optional<double> Scenario::mhz(std::optional<std::uint32_t> slots) const {
   const std::optional<double> share = carrier_share(slots);
   if (!share || !carrier->mhz) return std::nullopt;
   return *share * *carrier->mhz;
+}
+
+std::uint32_t VideoPlayer::hold_segments(std::uint32_t segment_ms) const {
+  using std::chrono::microseconds;
+  const auto hold = std::chrono::round<microseconds>(std::chrono::duration<double>(hold_s));
+  return std::max<std::uint32_t>(divide_up(hold.count(), std::uint64_t{1000} * segment_ms), 1);
 }
 
 void assume_independent(Scenario& scenario) {

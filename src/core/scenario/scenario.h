@@ -113,6 +113,17 @@ struct Carrier {
   std::uint64_t slots_in(std::uint32_t ms) const;
 };
 
+// What a viewer sees of the layers that were decoded. No outcome or verdict depends on it.
+struct VideoPlayer {
+  std::uint32_t key_frame_every = 1;  // In segments, from segment 0.
+  double hold_s = 0;
+
+  // Rounded up, and at least the segment in hand.
+  std::uint32_t hold_segments(std::uint32_t segment_ms) const;
+
+  bool operator==(const VideoPlayer&) const = default;
+};
+
 enum class FaultKind {
   kKill,     // The node dies, and stays down for `for_s`.
   kRestart,  // The node dies, and starts again at once.
@@ -165,6 +176,7 @@ struct Scenario {
   std::vector<Group> groups;
   std::vector<ChannelEvent> events;
   std::vector<Fault> faults;
+  VideoPlayer player;
   Assumption assumption = Assumption::kNone;
   bool best_effort = false;
   // Only in runs stored by 0.2.0, whose chains started afresh with each segment.

@@ -35,6 +35,10 @@ Json named_json(const NamedCounts& counts) {
   return json;
 }
 
+Json player_json(const VideoPlayer& player) {
+  return {{"key_frame_every", player.key_frame_every}, {"hold_s", player.hold_s}};
+}
+
 Json figures_json(const ViewerFigures& figures) {
   return {{"longest_stall_s", figures.longest_stall_s},
           {"stalls_per_hour", figures.stalls_per_hour},
@@ -170,6 +174,7 @@ Json viewer_json(const std::optional<Viewer>& viewer) {
   if (!viewer) return nullptr;
   Json json = figures_json(viewer->all);
   json["mean_stall_s"] = viewer->mean_stall_s;
+  json["played_kbps"] = viewer->played_kbps;
   json["worst_1_percent"] = figures_json(viewer->worst);
   json["worst_1_percent"]["phones"] = viewer->worst_phones;
   return json;
@@ -216,6 +221,7 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
             {"seed", scenario.seed},
             {"promise", scenario.promise},
             {"simulated", settings.simulated},
+            {"player", player_json(scenario.player)},
             {"phones", scenario.phones()},
             {"segments", scenario.segments},
             {"hosts", settings.hosts},

@@ -66,6 +66,8 @@ class RunDirectory {
 
   const Path& path() const { return path_; }
   const RunSettings& settings() const { return settings_; }
+  // Only for this object: the stored run keeps its own.
+  void try_player(const VideoPlayer& player) { settings_.scenario.player = player; }
 
   // The ReportStore that simulate writes, and that run fills from the collectors.
   Path outcomes_file() const;

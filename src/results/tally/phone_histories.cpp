@@ -1,5 +1,8 @@
 #include "results/tally/phone_histories.h"
 
+#include "core/scenario/source.h"
+#include "results/tally/playback.h"
+
 namespace layercast::inline results {
 namespace {
 
@@ -19,15 +22,20 @@ void Streaks::add(std::uint32_t segment) {
   }
 }
 
-PhoneHistories::PhoneHistories(const Bands& bands, std::uint32_t hosts) : bands_(bands) {
+PhoneHistories::PhoneHistories(const Scenario& scenario, const Bands& bands, std::uint32_t hosts)
+    : scenario_(scenario), bands_(bands), unshown_bytes_(bands.all().size()) {
+  const std::size_t layers = scenario.player == VideoPlayer() ? 0 : scenario.video.layers();
   for (std::uint32_t host = 0; host < hosts; ++host) {
     const std::size_t seats = bands.of_host(host).size();
     hosts_.push_back({std::vector(seats, kAway), std::vector<std::uint32_t>(seats),
-                      std::vector<Troubles>(seats)});
+                      std::vector<Troubles>(seats), std::vector<std::uint32_t>(seats * layers)});
   }
 }
 
-void PhoneHistories::add(std::uint32_t host, std::span<const Outcome> seats) {
+// show(seat, shown last, decoded) gives the layer shown. After an absence, kAway is above any
+// layer, so the player starts with all that it has.
+void PhoneHistories::add_shown(std::uint32_t host, std::span<const Outcome> seats,
+                               const auto& show) {
   OfHost& phones = hosts_[host];
   const std::uint32_t segment = phones.segments++;
   // As spans, so that a write to one byte need not reload the others' addresses.
@@ -44,11 +52,30 @@ void PhoneHistories::add(std::uint32_t host, std::span<const Outcome> seats) {
       continue;
     }
     const std::uint8_t last = last_layers[seat];
-    switches[seat] += last != kAway && last != outcome.layer ? 1 : 0;
-    last_layers[seat] = outcome.layer;
+    const std::uint8_t on_screen = show(seat, last, outcome.layer);
+    switches[seat] += last != kAway && last != on_screen ? 1 : 0;
+    last_layers[seat] = on_screen;
     if (outcome.layer < bands[numbers[seat]].needs) troubles[seat].misses.add(segment);
-    if (outcome.layer == 0) troubles[seat].stalls.add(segment);
+    if (on_screen == 0) troubles[seat].stalls.add(segment);
   }
+}
+
+void PhoneHistories::add(std::uint32_t host, std::span<const Outcome> seats) {
+  const std::span ready(hosts_[host].ready);
+  if (ready.empty()) {
+    add_shown(host, seats, [](std::size_t, std::uint8_t, std::uint8_t decoded) { return decoded; });
+    return;
+  }
+  const Playback playback(scenario_, hosts_[host].segments);
+  const LayerSizes sizes = layer_sizes(scenario_, hosts_[host].segments);
+  const std::span numbers = bands_.of_host(host);
+  add_shown(host, seats, [&](std::size_t seat, std::uint8_t last, std::uint8_t decoded) {
+    const std::uint8_t on_screen =
+        playback.shown(last, decoded, ready.subspan(seat * sizes.size(), sizes.size()));
+    for (std::size_t layer = on_screen; layer < decoded; ++layer)
+      unshown_bytes_[numbers[seat]] += sizes[layer];
+    return on_screen;
+  });
 }
 
 void PhoneHistories::add_alike(std::uint32_t host, Outcome outcome) {

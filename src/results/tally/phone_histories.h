@@ -37,22 +37,24 @@ struct PhoneHistory {
   std::uint32_t present;
   // Present, and below the band's `needs`.
   const Streaks& misses;
-  // Present, with no layer.
+  // Present, with no layer shown.
   const Streaks& stalls;
-  // Segments in which its layer was not that of the one before.
+  // Segments in which the layer shown was not that of the one before.
   std::uint32_t switches;
 };
 
 class PhoneHistories {
  public:
-  // Keeps a reference to the bands.
-  PhoneHistories(const Bands& bands, std::uint32_t hosts);
+  // Keeps references to the scenario and the bands.
+  PhoneHistories(const Scenario& scenario, const Bands& bands, std::uint32_t hosts);
 
   // Each host gets one of these two for each segment, in order from 0.
   void add(std::uint32_t host, std::span<const Outcome> seats);
   void add_alike(std::uint32_t host, Outcome outcome);
 
   PhoneHistory of(std::uint32_t phone) const;
+  // What the phones of that band decoded and did not show.
+  std::uint64_t unshown_bytes(std::size_t band) const { return unshown_bytes_[band]; }
 
  private:
   struct Troubles {
@@ -65,11 +67,17 @@ class PhoneHistories {
     std::vector<std::uint8_t> last_layers;
     std::vector<std::uint32_t> switches;
     std::vector<Troubles> troubles;
+    // For each seat and layer, as Playback needs it. Empty if the player shows all that it has.
+    std::vector<std::uint32_t> ready;
     std::uint32_t segments = 0;
   };
 
+  void add_shown(std::uint32_t host, std::span<const Outcome> seats, const auto& show);
+
+  const Scenario& scenario_;
   const Bands& bands_;
   std::vector<OfHost> hosts_;
+  std::vector<std::uint64_t> unshown_bytes_;
 };
 
 }  // namespace layercast::inline results

@@ -39,7 +39,7 @@ Tally::Tally(const RunSettings& settings, const Bands& bands, std::set<std::uint
       written_off_(std::move(written_off)),
       cells_(bands.all().size()),
       band_counts_(bands.all().size()),
-      histories_(bands, settings.hosts),
+      histories_(settings.scenario, bands, settings.hosts),
       events_(settings, bands) {
   totals_.groups.resize(scenario_.groups.size());
   for (std::size_t group = 0; group < scenario_.groups.size(); ++group) {
@@ -155,8 +155,18 @@ void Tally::complete(std::uint32_t index, GroupTally& tally) const {
     sample.add_phone(history.present - history.misses.segments(), history.present);
   }
   if (group.target_layer > 0) tally.interval = sample.interval(rare_misses_.unmet(index));
-  tally.viewer = viewer_of(scenario_, group, true, histories_);
-  if (tally.rest.phones > 0) tally.rest_viewer = viewer_of(scenario_, group, false, histories_);
+  const auto viewer = [&](bool judged) {
+    double kbps = 0;
+    for (std::size_t number = 0; number < band_counts_.size(); ++number) {
+      const Band& band = bands_.all()[number];
+      if (band.group != index || band.judged != judged) continue;
+      kbps += band_counts_[number].kbps -
+              8 * static_cast<double>(histories_.unshown_bytes(number)) / scenario_.segment_ms;
+    }
+    return viewer_of(scenario_, group, judged, histories_, std::max(kbps, 0.0));
+  };
+  tally.viewer = viewer(true);
+  if (tally.rest.phones > 0) tally.rest_viewer = viewer(false);
 }
 
 Totals Tally::totals() const {

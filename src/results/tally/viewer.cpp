@@ -48,7 +48,7 @@ double mean_of_worst(std::vector<ViewerFigures>& phones, std::uint32_t count,
 }  // namespace
 
 std::optional<Viewer> viewer_of(const Scenario& scenario, const Group& group, bool judged,
-                                const PhoneHistories& histories) {
+                                const PhoneHistories& histories, double kbps) {
   const double segment_s = to_seconds(scenario.times().frame_length());
   Viewing all;
   std::vector<ViewerFigures> phones;
@@ -64,6 +64,7 @@ std::optional<Viewer> viewer_of(const Scenario& scenario, const Group& group, bo
 
   Viewer viewer{.all = all.figures(),
                 .mean_stall_s = all.stalled / std::max(all.stalls, 1.0),
+                .played_kbps = kbps * segment_s / all.present,
                 .worst_phones = static_cast<std::uint32_t>(divide_up(phones.size(), 100))};
   for (const auto figure : kFigures) {
     viewer.worst.*figure = mean_of_worst(phones, viewer.worst_phones, figure);

@@ -30,6 +30,20 @@ TEST_F(ViewerTest, CountsStallsAndSwitchesOnlyWhileAPhoneIsPresent) {
   EXPECT_EQ(groups[1]["viewer"]["longest_stall_s"], 0.0);
 }
 
+TEST_F(ViewerTest, APlayerThatWasAbsentStartsAgainWithAllThatItHas) {
+  RunSettings settings = two_hosts(2, 8);
+  settings.scenario.player = {.key_frame_every = 4, .hold_s = 100};
+  begin(settings);
+  // Both decode 2 0 2 2 2 2 2 2. Phone 0 shows 2 0 0 0 1 1 1 1, and phone 1 shows 2 0 - 2 2 2 2 2.
+  outcome(0, 1) = outcome(1, 1) = kNoLayer;
+  outcome(1, 2).absent = Absence::kPaused;
+  const Json groups = json()["groups"];
+  EXPECT_EQ(groups[0]["viewer"]["longest_stall_s"], 3.0);
+  EXPECT_DOUBLE_EQ(groups[0]["viewer"]["played_kbps"], (24 + 4 * 8) / 8.0);
+  EXPECT_EQ(groups[1]["viewer"]["longest_stall_s"], 1.0);
+  EXPECT_DOUBLE_EQ(groups[1]["viewer"]["played_kbps"], 6 * 24 / 7.0);
+}
+
 TEST_F(ViewerTest, TheWorstAreAHundredthOfTheGroup) {
   begin(two_hosts(600, 6));
   for (std::uint32_t phone = 1; phone <= 5; ++phone) {

@@ -132,12 +132,20 @@ std::vector<std::string_view> mode_names(const Setting& asking, const Scenario& 
   return names;
 }
 
+VideoPlayer read_player(const Setting& table) {
+  table.allow_only({"key_frame_every", "hold_s"});
+  VideoPlayer player;
+  read_if_given(table["key_frame_every"], 1, kMaxSegments, player.key_frame_every);
+  if (table["hold_s"]) player.hold_s = table["hold_s"].number({0, kLongestHoldS});
+  return player;
+}
+
 Scenario read_scenario(const Setting& document, Attachments& attachments) {
   std::vector<std::string_view> keys{
       "name",   "seed",    "segments", "segment_ms", "deadline_ms", "spread_ms", "packet_bytes",
       "budget", "promise", "plan_for", "protect",    "plan_ahead",  "air",       "shared_fades",
       "mode",   "video",   "coding",   "group",      "event",       "fault",     "shed_peaks"};
-  keys.insert(keys.end(), {"carrier", "overhead_bytes"});
+  keys.insert(keys.end(), {"carrier", "overhead_bytes", "player"});
   if (attachments.are_stored()) keys.emplace_back("spread_edge");
   document.allow_only(keys);
   Scenario scenario;
@@ -158,6 +166,7 @@ Scenario read_scenario(const Setting& document, Attachments& attachments) {
   read_promise(document, scenario);
   read_video(document, scenario, attachments);
   scenario.coding = read_coding(document["coding"], scenario);
+  scenario.player = read_player(document["player"]);
   scenario.groups = read_groups(document, scenario, attachments);
   if (const Setting events = document["event"]) {
     for (const Setting& event : events.list(kMaxEvents)) {
