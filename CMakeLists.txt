@@ -27,7 +27,7 @@ endif()
 
 # Each part depends only on those before it.
 foreach(folder
-    os results study/simulation study/sweep
+    os results study/simulation study/sweep video
     cluster/layout cluster/net cluster/node cluster/feed cluster/store
     cluster/receiver cluster/collector cluster/evidence cluster/tower cluster/host cluster/control
     web cli)

@@ -23,6 +23,7 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [Modes under fading](modes-under-fading.md) | Why a mode's mean loss is not enough |
 | [Carrier](carrier.md) | Where the thresholds of LTE come from, how bearers are fixed, and what unicast pays for |
 | [Fit](fit.md) | What a channel model should match in a trace |
+| [Real video](real-video.md) | Which layers can be imported, how video is cut, and how renditions are planned |
 | [Scenario files](scenario-files.md) | How scenarios, traces and sizes are read |
 | [Confirmed deadlines](confirmed-deadlines.md) | Why a layer counts only once somebody has confirmed the host's clock |
 | [A slow leader](slow-leader.md) | Taking etcd's lead from a member that stalls |

@@ -7,6 +7,7 @@
 #include "results/tally/sent_layers.h"
 #include "results/verdict/words.h"
 #include "study/simulation/replay.h"
+#include "video/screen.h"
 
 namespace layercast::inline cli {
 namespace {
@@ -154,14 +155,18 @@ void print_layers(const Json& layers) {
 }
 
 // A layer that this phone lacks must not be left over from another's dump.
-void dump_layers(const Replay& replay, const Path& directory) {
+void dump_layers(const Video& video, const Replay& replay, const Path& directory) {
   make_directory(directory);
   for (std::size_t index = 0; index < kMaxLayers; ++index) {
     const Path file = directory / fmt::format("layer{}.bin", index + 1);
-    if (index < replay.account.outcome.layer) {
+    const Path joined = directory / fmt::format("play{}.obu", index + 1);
+    if (index < replay.account.layers.size() && replay.account.layers[index].verified) {
       write_file(file, as_text(replay.account.layers[index].bytes));
+      if (has_av1_layers(video))
+        write_file(joined, as_text(playable_bytes(video, replay.account, index + 1)));
     } else {
       std::filesystem::remove(file);
+      if (has_av1_layers(video)) std::filesystem::remove(joined);
     }
   }
 }
@@ -182,7 +187,7 @@ class ExplainCommand : public Command {
     const Scenario& scenario = run.settings().scenario;
     const Replay replayed = replay(run, phone_, segment_);
     const Group& group = scenario.groups[scenario.group_of(phone_)];
-    if (dump_) dump_layers(replayed, *dump_);
+    if (dump_) dump_layers(scenario.video, replayed, *dump_);
     if (json_) {
       print_json(scenario.timeline(), group, replayed);
     } else {

@@ -1,0 +1,1 @@
+layercast_part(video USES layercast::simulation layercast::planner layercast::os)

@@ -1,0 +1,38 @@
+// FFmpeg's two programs, which read and write every container for us. They get only local files.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/base/files.h"
+
+namespace layercast::inline real_video {
+
+struct CodedFrame {
+  // When it is shown. A raw stream may not say.
+  std::optional<double> time_s;
+  bool is_key = false;
+};
+
+// The first video track of a file.
+struct VideoTrack {
+  Path file;
+  std::string codec;
+  std::uint32_t width = 0;
+  std::uint32_t height = 0;
+  std::uint64_t bytes = 0;
+  // In the order of decoding. There is at least one.
+  std::vector<CodedFrame> frames;
+};
+
+// Both throw BadInput with FFmpeg's own last words if it refuses `file`, and MachineFailure if it
+// is not installed or is killed.
+VideoTrack probe_video(const Path& file);
+void run_ffmpeg(const Path& file, std::vector<std::string> arguments);
+
+// A name that FFmpeg cannot take for an option or a protocol.
+std::string ffmpeg_url(const Path& file);
+
+}  // namespace layercast::inline real_video

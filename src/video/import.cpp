@@ -1,0 +1,137 @@
+#include "video/import.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "core/coding/plan.h"
+#include "core/scenario/limits.h"
+#include "core/scenario/wording.h"
+#include "video/av1_layers.h"
+#include "video/key_frames.h"
+#include "video/starter_scenario.h"
+
+namespace layercast::inline real_video {
+namespace {
+
+// Each layer's file is seg{segment}-L{layer} and a suffix.
+Path piece_in(const Path& folder, const auto& segment, const auto& layer, std::string_view suffix) {
+  return folder / fmt::format("seg{}-L{}{}", segment, layer, suffix);
+}
+
+// Into the files of that layer, counted from 1.
+void cut_track(const VideoTrack& track, std::vector<std::size_t> starts, const Path& folder,
+               std::size_t layer, std::string_view suffix) {
+  // Linux allows an argument 128 KiB.
+  constexpr std::size_t kLongestArgument = 130'000;
+  starts.erase(starts.begin());
+  starts.push_back(track.frames.size());
+  const std::string ends = fmt::format("{}", fmt::join(starts, ","));
+  if (ends.size() > kLongestArgument) {
+    throw BadInput(fmt::format("{} makes {}, too many to cut; give a longer --segment-ms",
+                               track.file.string(), counted(starts.size(), "segment")));
+  }
+  std::string escaped;
+  for (const char letter : folder.string()) escaped.append(letter == '%' ? 2 : 1, letter);
+  std::vector<std::string> words{"-i", ffmpeg_url(track.file), "-map", "0:V:0", "-c", "copy"};
+  // The same input then gives the same bytes, and no segment repeats the file's tags.
+  words.insert(words.end(), {"-map_metadata", "-1", "-map_chapters", "-1", "-fflags", "+bitexact"});
+  words.insert(words.end(), {"-f", "segment", "-segment_frames", ends, "-reset_timestamps", "1"});
+  words.insert(words.end(), {"-segment_format", suffix == kAv1LayerSuffix ? "obu" : "matroska",
+                             ffmpeg_url(piece_in(escaped, "%d", layer, suffix))});
+  run_ffmpeg(track.file, words);
+  if (!std::filesystem::exists(piece_in(folder, starts.size() - 1, layer, suffix))) {
+    throw BadInput(track.file.string() + " is damaged: ffmpeg found fewer frames than it lists");
+  }
+}
+
+// The base layer's files hold the whole stream at first. A layer may be missing from some segments.
+void split_pieces(const Path& folder, std::size_t segments) {
+  const auto piece = [&](std::size_t segment, std::size_t index) {
+    return piece_in(folder, segment, index + 1, kAv1LayerSuffix);
+  };
+  std::size_t most = 1;
+  for (std::size_t segment = 0; segment < segments; ++segment)
+    most = split_av1_layers(as_bytes(read_file(piece(segment, 0))), most).size();
+  for (std::size_t segment = 0; most > 1 && segment < segments; ++segment) {
+    const auto layers = split_av1_layers(as_bytes(read_file(piece(segment, 0))), most);
+    for (std::size_t index = 0; index < most; ++index)
+      write_file(piece(segment, index), as_text(layers[index]));
+  }
+}
+
+std::string sizes_csv(const Video& video) {
+  std::string text = "segment";
+  for (std::uint32_t layer = 1; layer <= video.layers(); ++layer)
+    text += fmt::format(",layer{}", layer);
+  for (std::size_t segment = 0; segment < video.sizes.size(); ++segment)
+    text += fmt::format("\n{},{}", segment, fmt::join(video.sizes[segment], ","));
+  return text + "\n";
+}
+
+using StartsByTrack = std::vector<std::vector<std::size_t>>;
+
+StartsByTrack starts_of(const std::vector<VideoTrack>& tracks, std::uint32_t segment_ms) {
+  StartsByTrack starts;
+  for (const VideoTrack& track : tracks) {
+    starts.push_back(segment_starts(track, segment_ms));
+    if (starts.back().size() == starts.front().size()) continue;
+    throw BadInput(fmt::format("{} has {} and {} has {}, but renditions must be equally long",
+                               tracks.front().file.string(),
+                               counted(starts.front().size(), "segment"), track.file.string(),
+                               with_commas(starts.back().size())));
+  }
+  return starts;
+}
+
+Scenario write_import(const std::vector<VideoTrack>& tracks, const StartsByTrack& starts,
+                      std::uint32_t segment_ms, const Path& out) {
+  const bool has_layers = tracks.size() == 1 && tracks.front().codec == "av1";
+  const std::string_view suffix = has_layers ? kAv1LayerSuffix : ".mkv";
+  const Path folder = out / "files";
+  make_directory(folder);
+  for (std::size_t index = 0; index < tracks.size(); ++index)
+    cut_track(tracks[index], starts[index], folder, index + 1, suffix);
+  if (has_layers) split_pieces(folder, starts.front().size());
+  sync_file_system(folder);
+
+  Scenario written = write_starter_scenario(
+      out / "scenario.toml", {.files = piece_in("files", "{segment}", "{layer}", suffix).string(),
+                              .segment_ms = segment_ms,
+                              .renditions = tracks.size() > 1});
+  write_file(out / "sizes.csv", sizes_csv(written.video));
+  return written;
+}
+
+}  // namespace
+
+ImportedVideo import_video(const std::vector<Path>& inputs, std::uint32_t segment_ms,
+                           const Path& out) {
+  if (inputs.size() != 1) throw BadInput("give one video");
+  if (segment_ms == 0 || segment_ms > kMaxSegmentMs) {
+    throw BadInput("--segment-ms must be from 1 to " + with_commas(kMaxSegmentMs));
+  }
+  if (out.empty()) throw BadInput("--out needs the name of a directory");
+  std::vector<VideoTrack> tracks(inputs.size());
+  std::ranges::transform(inputs, tracks.begin(), probe_video);
+  std::ranges::stable_sort(tracks, {}, &VideoTrack::bytes);
+  const StartsByTrack starts = starts_of(tracks, segment_ms);
+
+  const Descriptor lock = lock_directory(out);
+  if (!lock) throw BadInput("another command is writing to " + out.string());
+  const std::vector<Path> ours{out / "files", out / "sizes.csv", out / "scenario.toml"};
+  for (const Path& path : ours) {
+    if (std::filesystem::exists(std::filesystem::symlink_status(path)))
+      throw BadInput(path.string() + " exists already; name a new directory");
+  }
+  try {
+    return {tracks, write_import(tracks, starts, segment_ms, out)};
+  } catch (...) {
+    std::error_code ignored;
+    for (const Path& path : ours) std::filesystem::remove_all(path, ignored);
+    throw;
+  }
+}
+
+}  // namespace layercast::inline real_video

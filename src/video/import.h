@@ -1,0 +1,23 @@
+// Turns video files into a scenario's own, without encoding anything again.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/scenario/scenario.h"
+#include "video/ffmpeg.h"
+
+namespace layercast::inline real_video {
+
+struct ImportedVideo {
+  // By rising bitrate.
+  std::vector<VideoTrack> tracks;
+  Scenario scenario;
+};
+
+// Writes files/, sizes.csv and scenario.toml into `out`, which must not have them. Several inputs
+// become renditions, and one of AV1 gives its spatial layers. If it throws, it has added none.
+ImportedVideo import_video(const std::vector<Path>& inputs, std::uint32_t segment_ms,
+                           const Path& out);
+
+}  // namespace layercast::inline real_video

@@ -1,0 +1,138 @@
+#include "video/screen.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "core/scenario/source.h"
+#include "study/simulation/replay.h"
+#include "video/av1_layers.h"
+#include "video/ffmpeg.h"
+
+namespace layercast::inline real_video {
+namespace {
+
+// Beside the file, so that the finished video can be moved into its place.
+class WorkFolder {
+ public:
+  explicit WorkFolder(const Path& file) : name_(file.string() + ".XXXXXX") {
+    if (mkdtemp(name_.data()) == nullptr) throw_errno("cannot write beside " + file.string());
+  }
+  WorkFolder(const WorkFolder&) = delete;
+  WorkFolder& operator=(const WorkFolder&) = delete;
+  ~WorkFolder() {
+    std::error_code ignored;
+    std::filesystem::remove_all(name_, ignored);
+  }
+
+  Path file(const std::string& name) const { return Path(name_) / name; }
+
+ private:
+  std::string name_;
+};
+
+// Segments differ in size, and may in codec and frame rate, so each is encoded alone.
+class ScreenRecorder {
+ public:
+  ScreenRecorder(const Scenario& scenario, const Path& file)
+      : folder_(file),
+        is_raw_(has_av1_layers(scenario.video)),
+        input_(folder_.file(is_raw_ ? "segment.obu" : "segment")),
+        segment_s_(scenario.segment_ms / 1000.0) {
+    const std::vector<Bytes> layers = read_layers(scenario, 0);
+    write_file(input_, as_text(is_raw_ ? join_av1_layers(layers) : layers.back()));
+    const VideoTrack best = probe_video(input_);
+    // 4:2:0 needs even sides.
+    size_ = fmt::format("{}x{}", round_up(best.width, 2), round_up(best.height, 2));
+    rate_ = fmt::format("{}/{}", 1000 * best.frames.size(), scenario.segment_ms);
+  }
+
+  void add(ByteView stream) {
+    write_file(input_, as_text(stream));
+    std::vector<std::string> input;
+    if (is_raw_) input = {"-f", "obu", "-framerate", rate_};
+    input.emplace_back("-i");
+    input.push_back(ffmpeg_url(input_));
+    encode(std::move(input));
+  }
+
+  void add_black() {
+    encode({"-f", "lavfi", "-i", fmt::format("color=black:r={}:d={}", rate_, segment_s_)});
+  }
+
+  void finish(const Path& file) const {
+    const Path list = folder_.file("list.txt");
+    const Path whole = folder_.file("whole" + file.extension().string());
+    write_file(list, list_);
+    run_ffmpeg(file, {"-f", "concat", "-i", ffmpeg_url(list), "-c", "copy", ffmpeg_url(whole)});
+    std::filesystem::rename(whole, file);
+  }
+
+ private:
+  void encode(std::vector<std::string> words) {
+    const std::string name = fmt::format("{}.mp4", segments_++);
+    const std::string filters =
+        fmt::format("fps={},scale=size={},setsar=1,format=yuv420p", rate_, size_);
+    words.insert(words.end(), {"-an", "-vf", filters, "-c:v", "libx264", "-preset", "veryfast"});
+    words.insert(words.end(), {"-crf", "16", "-bf", "0", ffmpeg_url(folder_.file(name))});
+    run_ffmpeg(input_, std::move(words));
+    list_ += fmt::format("file {}\n", name);
+  }
+
+  WorkFolder folder_;
+  bool is_raw_;
+  Path input_;
+  double segment_s_;
+  std::string size_;
+  std::string rate_;
+  std::string list_;
+  std::uint32_t segments_ = 0;
+};
+
+// A replay has no deadline and no absence, so the run's record limits it.
+std::uint32_t layer_on_screen(const Replay& replayed) {
+  if (!replayed.recorded || replayed.recorded->absent != Absence::kPresent) return 0;
+  const std::uint32_t layer = std::min(replayed.recorded->layer, replayed.account.outcome.layer);
+  return layer > 0 && replayed.account.layers[layer - 1].verified ? layer : 0;
+}
+
+}  // namespace
+
+bool has_av1_layers(const Video& video) { return video.files.ends_with(kAv1LayerSuffix); }
+
+Bytes playable_bytes(const Video& video, const PhoneAccount& account, std::size_t layer) {
+  if (!has_av1_layers(video)) return account.layers[layer - 1].bytes;
+  std::vector<Bytes> layers(layer);
+  for (std::size_t index = 0; index < layer; ++index) layers[index] = account.layers[index].bytes;
+  return join_av1_layers(layers);
+}
+
+std::vector<std::uint32_t> record_screen(const RunDirectory& run, std::uint32_t phone,
+                                         const Path& file, const Progress& progress) {
+  constexpr std::string_view kTask = "encoding";
+  const Scenario& scenario = run.settings().scenario;
+  const Video& video = scenario.video;
+  if (video.files.empty() || !(video.layers() == 1 || has_av1_layers(video))) {
+    throw BadInput("this run's video cannot be played; `layercast import` makes one that can");
+  }
+  if (!file.has_extension()) throw BadInput("--out needs a name such as seat.mp4");
+  if (std::filesystem::exists(file)) throw BadInput(file.string() + " exists already");
+  ScreenRecorder recorder(scenario, file);
+  std::vector<std::uint32_t> layers(scenario.segments);
+  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
+    progress(kTask, segment, scenario.segments);
+    const Replay replayed = replay(run, phone, segment);
+    layers[segment] = layer_on_screen(replayed);
+    if (layers[segment] == 0) {
+      recorder.add_black();
+    } else {
+      recorder.add(playable_bytes(video, replayed.account, layers[segment]));
+    }
+  }
+  recorder.finish(file);
+  progress(kTask, scenario.segments, scenario.segments);
+  return layers;
+}
+
+}  // namespace layercast::inline real_video
