@@ -38,3 +38,17 @@ settings.
 - **Cuts are made by frame number,** from ffprobe's list of packets. Cutting by time moves on to the next key frame in silence,
   which would give segments of unequal length and false bitrates.
 - **`watch` encodes again,** because a phone's segments differ in size, and may in codec.
+
+## Renditions
+
+Most users have no scalable encoder, and the trials above say that layers are not cheap. The planner could already plan streams
+apart, for the row `simulcast` of `--compare`. Renditions use that, and add phones and verdicts that agree with it.
+
+- **A promise rests on the target rendition alone.** A higher one also meets the target, so this is a bound. Counting on it would
+  need the joint odds of several renditions. What the bound costs was not measured. It costs most where the worst seats want the
+  top rendition, since the plan then still sends the lower targets.
+- **A phone goes down from the top.** It skips a rendition of which it heard too few packets, so it usually solves one system.
+  Going up would solve all, and would leave a late phone a lower picture. That way was not built.
+- **`[player]` is refused.** An outcome names only the highest rendition, so nothing says whether the one being held came through.
+- **`--compare` keeps 0 as the default overhead,** since one clip is no ground for another. It says that this flatters layers, and
+  from which overhead they lose.

@@ -77,38 +77,39 @@ std::uint64_t longest_of(const RangeSet& set) {
   return longest;
 }
 
-std::string why_it_stopped(const Outcome& outcome, const Plan& plan) {
-  const unsigned next = outcome.layer + 1;
-  if (SentLayers(plan.allocation).is_ceiling(outcome.layer)) {
-    return fmt::format("the plan did not send layer {}, or too little of it for any phone", next);
+std::string why_it_stopped(const Video& video, const Outcome& outcome, const Plan& plan) {
+  const std::string next =
+      video.renditions ? "a higher rendition" : fmt::format("layer {}", outcome.layer + 1);
+  if (SentLayers(video, plan.allocation).is_ceiling(outcome.layer)) {
+    return fmt::format("the plan did not send {}, or too little of it for any phone", next);
   }
   switch (outcome.cause) {
     case Cause::kNone:
-      return "it has every layer";
+      return video.renditions ? "it has the top rendition" : "it has every layer";
     case Cause::kLoss:
-      return fmt::format("it heard too few packets of layer {}", next);
+      return fmt::format("it heard too few packets of {}", next);
     case Cause::kRank:
-      return fmt::format("it heard enough packets of layer {}, but too many were dependent", next);
+      return fmt::format("it heard enough packets of {}, but too many were dependent", next);
     case Cause::kFailed:
-      return fmt::format("layer {} failed verification, or the receiver did", next);
+      return fmt::format("{} failed verification, or the receiver did", next);
     case Cause::kMissed:
-      return fmt::format("layer {} was not verified by the deadline", next);
+      return fmt::format("{} was not verified by the deadline", next);
     case Cause::kFeed:
-      return fmt::format("its host lacked slots that it needed for layer {}", next);
+      return fmt::format("its host lacked slots that it needed for {}", next);
     case Cause::kOffAir:
-      return fmt::format("no tower sent slots that it needed for layer {}", next);
+      return fmt::format("no tower sent slots that it needed for {}", next);
     case Cause::kInDoubt:
-      return fmt::format("it missed layer {}, and nothing can tell whether it was absent", next);
+      return fmt::format("it missed {}, and nothing can tell whether it was absent", next);
   }
   return {};
 }
 
-std::string told(const std::optional<Outcome>& outcome, const Plan& plan) {
+std::string told(const Video& video, const std::optional<Outcome>& outcome, const Plan& plan) {
   if (!outcome) return "unreported";
   const std::string facts =
-      fmt::format("layer {}, cause {}", outcome->layer, name_of(outcome->cause));
+      fmt::format("{} {}, cause {}", video.noun(), outcome->layer, name_of(outcome->cause));
   return outcome->absent == Absence::kPresent
-             ? fmt::format("{}: {}", facts, why_it_stopped(*outcome, plan))
+             ? fmt::format("{}: {}", facts, why_it_stopped(video, *outcome, plan))
              : fmt::format("{}, absent: {}", facts, name_of(outcome->absent));
 }
 
@@ -124,6 +125,8 @@ Json layers_json(const Replay& replay) {
   Json list = Json::array();
   for (std::size_t index = 0; index < replay.account.layers.size(); ++index) {
     const LayerAccount& layer = replay.account.layers[index];
+    // It never opened the renditions below the one that it plays.
+    if (index < replay.account.outcome.layer && !layer.verified) continue;
     const LayerAllocation& planned = replay.plan.allocation.layers[index];
     list.push_back({{"layer", index + 1},
                     {"source_packets", planned.source_packets},
@@ -191,7 +194,7 @@ class ExplainCommand : public Command {
     if (json_) {
       print_json(scenario.timeline(), group, replayed);
     } else {
-      print_text(scenario.timeline(), group, replayed);
+      print_text(scenario.video, scenario.timeline(), group, replayed);
     }
     return ExitStatus::kSuccess;
   }
@@ -215,9 +218,10 @@ class ExplainCommand : public Command {
     fmt::print("{}\n", json_text(json));
   }
 
-  void print_text(const Timeline& timeline, const Group& group, const Replay& replayed) const {
-    fmt::print("Phone {} of {}, segment {}. Its target is layer {}, and its mean loss {}.\n\n",
-               phone_, group.name, segment_, group.target_layer, percent(replayed.mean_loss));
+  void print_text(const Video& video, const Timeline& timeline, const Group& group,
+                  const Replay& replayed) const {
+    fmt::print("Phone {} of {}, segment {}. Its target is {} {}, and its mean loss {}.\n\n", phone_,
+               group.name, segment_, video.noun(), group.target_layer, percent(replayed.mean_loss));
     if (timeline.span_slots() > timeline.slots()) {
       fmt::print(
           "The segment was on air from {:.3f} s to {:.3f} s, in turn with others, and due at "
@@ -246,8 +250,9 @@ class ExplainCommand : public Command {
     }
     print_strips(timeline, replayed);
     print_layers(layers_json(replayed));
-    fmt::print("\nReplayed: {}.\nRecorded: {}.\n", told(replayed.account.outcome, replayed.plan),
-               told(replayed.recorded, replayed.plan));
+    fmt::print("\nReplayed: {}.\nRecorded: {}.\n",
+               told(video, replayed.account.outcome, replayed.plan),
+               told(video, replayed.recorded, replayed.plan));
   }
 
   Path directory_;

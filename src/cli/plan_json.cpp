@@ -101,6 +101,7 @@ void print_plan_json(const PlanReport& report) {
             {"protect", scenario.protect == Protect::kGroup ? "group" : "worst-phone"},
             {"air_share", scenario.timing().air_share()},
             {"layer_kbps", scenario.layer_kbps()},
+            {"renditions", scenario.video.renditions},
             {"min_budget", or_null(assessment.min_budget)},
             {"min_budget_kbps", or_null(assessment.min_budget_kbps)},
             {"min_budget_at_promise", or_null(assessment.min_budget_at_promise)},
@@ -139,7 +140,8 @@ void print_plan_json(const PlanReport& report) {
   json.update(carrier_json(scenario, assessment.min_budget));
   if (!report.comparison.empty()) json["compare"] = rivals_json(scenario, report.comparison);
   for (const Comparison& row : report.comparison) {
-    if (row.name == "simulcast") json["simulcast_wins_at_overhead"] = or_null(row.wins_at_overhead);
+    if (row.name == (scenario.video.renditions ? "layered" : "simulcast"))
+      json["simulcast_wins_at_overhead"] = or_null(row.wins_at_overhead);
   }
   json["schedule"] = schedule_over_span(scenario.timeline(), report.shown.allocation);
   fmt::print("{}\n", json_text(json));

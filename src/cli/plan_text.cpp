@@ -173,7 +173,8 @@ void print_broadcast(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
   std::vector<std::string> rates;
   for (const double kbps : scenario.layer_kbps()) rates.push_back(rounded(kbps));
-  fmt::print("Video: {} kbit/s, each layer with those below it.\n", fmt::join(rates, " / "));
+  fmt::print("Video: {} kbit/s, {}.\n", fmt::join(rates, " / "),
+             scenario.video.renditions ? "as renditions" : "each layer with those below it");
   fmt::print(
       "spread_ms = {}: {}\n", scenario.spread().ms,
       scenario.spread().ms == 0
@@ -206,6 +207,7 @@ void print_layers(const PlanReport& report) {
   }
   const std::vector<Mode>& modes = report.scenario.modes;
   std::vector<Row> rows{{"Layer", "Code", "Source packets", "Packets", "FEC overhead"}};
+  if (report.scenario.video.renditions) rows.back().front() = "Rendition";
   if (!modes.empty()) rows.back().insert(rows.back().begin() + 1, "Mode");
   for (const LayerAllocation& layer : shown.allocation.layers) {
     rows.push_back({std::to_string(rows.size()),
@@ -347,9 +349,14 @@ void print_comparison(const PlanReport& report) {
     }
     if (!row.wins_at_overhead) continue;
     fmt::print(
-        "Simulcast needs no more slots than the layers from a layering_overhead of {:.2f}. It is "
-        "now {}.\n",
+        "{} no more slots than the layers from a layering_overhead of {:.2f}. It is now {}.\n",
+        report.scenario.video.renditions ? "The renditions need" : "Simulcast needs",
         *row.wins_at_overhead, report.scenario.video.layering_overhead);
+  }
+  if (report.scenario.video.layering_overhead == 0 && report.scenario.video.layers() > 1) {
+    fmt::print(
+        "These rows take layering to cost no bitrate, which flatters it. Set "
+        "video.layering_overhead to your encoder's.\n");
   }
 }
 

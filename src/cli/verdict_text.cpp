@@ -134,8 +134,9 @@ void print_facts(const RunSettings& settings, const Verdict& verdict) {
 std::string kept_text(const Scenario& scenario) {
   const auto without = std::ranges::count(scenario.groups, 0U, &Group::target_layer);
   if (without == std::ssize(scenario.groups)) return "No group was promised anything.";
+  const std::string target = std::string("target ") + scenario.video.noun();
   return fmt::format("Every group {} in at least {} of its outcomes.",
-                     without > 0 ? "with a target layer reached it" : "reached its target layer",
+                     without > 0 ? "with a " + target + " reached it" : "reached its " + target,
                      exact_percent(scenario.promise));
 }
 

@@ -108,7 +108,9 @@ Scenario write_import(const std::vector<VideoTrack>& tracks, const StartsByTrack
 
 ImportedVideo import_video(const std::vector<Path>& inputs, std::uint32_t segment_ms,
                            const Path& out) {
-  if (inputs.size() != 1) throw BadInput("give one video");
+  if (inputs.empty() || inputs.size() > kMaxLayers) {
+    throw BadInput("give from 1 to " + counted(kMaxLayers, "video"));
+  }
   if (segment_ms == 0 || segment_ms > kMaxSegmentMs) {
     throw BadInput("--segment-ms must be from 1 to " + with_commas(kMaxSegmentMs));
   }

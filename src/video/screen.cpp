@@ -99,7 +99,9 @@ std::uint32_t layer_on_screen(const Replay& replayed) {
 
 }  // namespace
 
-bool has_av1_layers(const Video& video) { return video.files.ends_with(kAv1LayerSuffix); }
+bool has_av1_layers(const Video& video) {
+  return !video.renditions && video.files.ends_with(kAv1LayerSuffix);
+}
 
 Bytes playable_bytes(const Video& video, const PhoneAccount& account, std::size_t layer) {
   if (!has_av1_layers(video)) return account.layers[layer - 1].bytes;
@@ -113,7 +115,7 @@ std::vector<std::uint32_t> record_screen(const RunDirectory& run, std::uint32_t 
   constexpr std::string_view kTask = "encoding";
   const Scenario& scenario = run.settings().scenario;
   const Video& video = scenario.video;
-  if (video.files.empty() || !(video.layers() == 1 || has_av1_layers(video))) {
+  if (video.files.empty() || !(video.layers() == 1 || video.renditions || has_av1_layers(video))) {
     throw BadInput("this run's video cannot be played; `layercast import` makes one that can");
   }
   if (!file.has_extension()) throw BadInput("--out needs a name such as seat.mp4");

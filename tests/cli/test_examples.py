@@ -116,7 +116,7 @@ def test_the_good_seat_plays_a_truer_picture_than_the_bad_one(
     run_example(layercast, "real-video/run.sh", out, CLIP_SECONDS="2")
 
     def psnr(seat: str) -> float:
-        command = ["ffmpeg", "-i", f"{seat}.mp4", "-i", "clip.mp4", "-lavfi", "psnr", "-f", "null"]
+        command = ["ffmpeg", "-i", f"{seat}.mp4", "-i", "high.mp4", "-lavfi", "psnr", "-f", "null"]
         log = subprocess.run([*command, "-"], cwd=out, capture_output=True, text=True).stderr
         return float(re.findall(r"average:([0-9.]+)", log)[0])
 

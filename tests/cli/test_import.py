@@ -78,3 +78,27 @@ def test_bad_input_is_named_and_nothing_is_replaced(layercast: Program, tmp_path
         assert bad.name in layercast("import", bad, "--out", tmp_path / "out", status=2).stderr
     told = layercast("import", clip(tmp_path / "a.mp4"), "--out", tmp_path, status=2).stderr
     assert "exists already" in told and own.read_text() == "mine"
+
+
+def test_three_renditions_reach_a_good_and_a_bad_seat(layercast: Program, tmp_path: Path) -> None:
+    videos = [clip(tmp_path / f"{width}.mp4", width=width) for width in (64, 256, 640)]
+    out, run = tmp_path / "out", tmp_path / "run"
+    told = layercast.json("import", *reversed(videos), "--out", out)
+    assert told["renditions"] and told["sources"] == list(map(str, videos))
+    layercast("plan", told["scenario"])
+    layercast("simulate", told["scenario"], "--out", run)
+    played = []
+    for phone in (0, 999):
+        seat, dump = tmp_path / f"seat{phone}.mp4", tmp_path / "dump"
+        played.append(layercast.json("watch", run, "--phone", phone, "--out", seat)["layers"][0])
+        assert len(pictures(seat)) == 3 * FPS
+        layercast("explain", run, "--phone", phone, "--segment", 0, "--dump", dump)
+        (file,) = dump.iterdir()
+        assert pictures(file) == pictures(videos[played[-1] - 1])[:FPS]
+    assert played[0] == 3 > played[1]
+
+
+def test_renditions_must_be_equally_long(layercast: Program, tmp_path: Path) -> None:
+    videos = clip(tmp_path / "a.mp4"), clip(tmp_path / "b.mp4", seconds=2)
+    told = layercast("import", *videos, "--out", tmp_path / "out", status=2).stderr
+    assert "equally long" in told

@@ -7,6 +7,7 @@ const TERMS = {
   segment: "The video is cut into segments of equal length, numbered from 0. A phone gets each " +
     "one anew, in as many layers as it can.",
   group: "Phones with a similar signal, such as those of one stand.",
+  rendition: "The whole video at one quality. A phone plays the best one that it gets.",
   target: "The layer that a group's phones were promised.",
   outcome: "What one phone got of one segment.",
   absent: "The machine that played the phone was down, paused, cut off or gone. Such an outcome " +

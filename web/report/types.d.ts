@@ -201,6 +201,7 @@ interface RunReport {
   seed: string;
   promise: number;
   simulated: boolean;
+  renditions: boolean;
   player: { key_frame_every: number; hold_s: number };
   phones: number;
   segments: number;

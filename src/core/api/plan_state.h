@@ -7,7 +7,13 @@
 namespace layercast::inline api {
 
 struct BroadcastPlan::State {
-  explicit State(const LoadedScenario& loaded) : notes(loaded.notes), planner(loaded.scenario) {}
+  explicit State(const LoadedScenario& loaded) : notes(loaded.notes), planner(layered(loaded)) {}
+
+  // No header tells a decoder that a layer needs none below it.
+  static const Scenario& layered(const LoadedScenario& loaded) {
+    if (loaded.scenario.video.renditions) throw BadInput("the library cannot send renditions");
+    return loaded.scenario;
+  }
 
   // Throws std::out_of_range if the segment's times would overflow.
   void check_number(std::uint32_t segment) const;

@@ -98,8 +98,11 @@ std::span<const Outcome> Phones::climb(std::span<const Reception> receptions, co
   climbing_.clear();
   for (Handset& handset : handsets) climbing_.push_back(&handset);
   drop_stopped();
-  for (std::uint32_t layer = 1; layer <= index_.layering().layers && !climbing_.empty(); ++layer) {
-    climb_to(layer, in_time, accounts != nullptr ? &accounts->emplace_back() : nullptr);
+  if (scenario_.video.renditions) {
+    descend(in_time, accounts);
+  } else {
+    for (std::uint32_t layer = 1; layer <= index_.layering().layers && !climbing_.empty(); ++layer)
+      climb_to(layer, in_time, accounts != nullptr ? &accounts->emplace_back() : nullptr);
   }
   outcomes_.clear();
   for (const Handset& handset : handsets) {
@@ -122,6 +125,28 @@ std::span<Phones::Handset> Phones::switch_on(std::span<const Reception> receptio
     handsets_[i].outcome = {.cause = knows_layers ? Cause::kNone : Cause::kLoss};
   }
   return {handsets_.data(), receptions.size()};
+}
+
+void Phones::descend(const InTime& in_time, std::vector<LayerAccount>* accounts) {
+  const std::uint32_t top = index_.layering().layers;
+  if (accounts != nullptr && !climbing_.empty()) accounts->resize(top);
+  seeking_ = climbing_;
+  for (Handset* handset : seeking_) handset->gravest = Cause::kNone;
+  for (std::uint32_t layer = top; layer > 0 && !seeking_.empty(); --layer) {
+    // An empty layer counts as reached, but an empty rendition would be no picture.
+    const Cause at_first = index_.layering().is_empty(layer) ? Cause::kLoss : Cause::kNone;
+    for (Handset* handset : seeking_) handset->outcome.cause = at_first;
+    climbing_ = seeking_;
+    drop_stopped();
+    climb_to(layer, in_time, accounts != nullptr ? &(*accounts)[layer - 1] : nullptr);
+    for (Handset* handset : seeking_) {
+      handset->gravest = std::max(handset->gravest, handset->outcome.cause);
+      handset->outcome.cause = handset->gravest;
+    }
+    std::erase_if(seeking_, [](const Handset* handset) {
+      return handset->outcome.layer > 0 || handset->outcome.cause == Cause::kMissed;
+    });
+  }
 }
 
 void Phones::climb_to(std::uint32_t layer, const InTime& in_time, LayerAccount* account) {

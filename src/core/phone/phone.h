@@ -36,7 +36,8 @@ struct LayerAccount {
 
 struct PhoneAccount {
   Outcome outcome;
-  // From the base up to the layer at which the phone stopped.
+  // From the base up to the layer at which the phone stopped. With renditions there is one for
+  // each, and those below the one that it plays are blank.
   std::vector<LayerAccount> layers;
 };
 
@@ -44,7 +45,7 @@ struct PhoneAccount {
 // header, and scratch memory: no solved system, recovered byte or hash.
 class Phones {
  public:
-  // Keeps a reference to the scenario. It reads the channels and the timing, never the video.
+  // Keeps a reference to the scenario. Of the video it reads only whether it has renditions.
   explicit Phones(const Scenario& scenario, const Kernel& kernel = chosen_kernel(),
                   Scratch scratch = Scratch::kAmple);
   Phones(const Phones&) = delete;
@@ -86,6 +87,7 @@ class Phones {
     Radio radio;
     StripChecksum hash;  // Of the layer that it is trying for.
     Outcome outcome;
+    Cause gravest = Cause::kNone;  // Of its failures with higher renditions.
   };
 
   // Accounts are for a single phone.
@@ -93,6 +95,8 @@ class Phones {
                                  std::vector<LayerAccount>* accounts);
   std::span<const Reception> draw_receptions(std::span<const std::uint32_t> phones);
   std::span<Handset> switch_on(std::span<const Reception> receptions);
+  // Each phone of `climbing_` tries the renditions from the top, until it has verified one.
+  void descend(const InTime& in_time, std::vector<LayerAccount>* accounts);
   void climb_to(std::uint32_t layer, const InTime& in_time, LayerAccount* account);
   // Each gives the cause to stop, if any. A phone that has joined `running_` may yet fail.
   Cause receive(Handset& handset, LayerIndex& layer, LayerAccount* account);
@@ -116,6 +120,7 @@ class Phones {
   std::vector<Handset> handsets_;
   std::vector<Handset*> climbing_;  // Those that are trying for the next layer.
   std::vector<Handset*> running_;   // Those of them that have joined the batch.
+  std::vector<Handset*> seeking_;   // Those that have no rendition yet.
   CrowdChannel channel_;
   std::vector<Reception> receptions_;
   std::vector<Outcome> outcomes_;

@@ -3,6 +3,7 @@
 #include "core/coding/encoder.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/video/cap_choice.h"
+#include "core/scenario/renditions.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -23,7 +24,7 @@ Plan plan_with(const Planner& planner, RunId run, std::uint32_t segment,
             .allocation = std::move(allocation),
             .predicted = planner.memory().decision().successes_when_sent};
   for (std::size_t group = 0; group < scenario.groups.size(); ++group) {
-    if (layers_sent(plan.allocation) < scenario.groups[group].target_layer)
+    if (highest_sent(scenario.video, plan.allocation) < scenario.groups[group].target_layer)
       plan.predicted[group] = 0;
   }
   for (const Mode& mode : scenario.modes) plan.mode_bytes.push_back(mode.packet_bytes);

@@ -39,6 +39,10 @@ std::vector<SizeClass> size_classes(const Scenario& scenario);
 // Whether a layer is decoded on top of those below it, or is a stream of its own.
 enum class Streams { kLayered, kApart };
 
+inline Streams streams_of(const Scenario& scenario) {
+  return scenario.video.renditions ? Streams::kApart : Streams::kLayered;
+}
+
 // By rising group.
 std::vector<Promise> promises_of(const Scenario& scenario, Streams streams, Protect protect);
 
@@ -56,7 +60,8 @@ struct Restriction {
 // Refers to the scenario that it was made from. Several threads may use it at once.
 class Problem {
  public:
-  explicit Problem(const Scenario& scenario, Streams streams = Streams::kLayered);
+  explicit Problem(const Scenario& scenario) : Problem(scenario, streams_of(scenario)) {}
+  Problem(const Scenario& scenario, Streams streams);
 
   // It lives as long as this one.
   const Problem& under(const Restriction& restriction) const;

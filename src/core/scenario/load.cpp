@@ -137,7 +137,7 @@ VideoPlayer changed_player(const Scenario& scenario, const std::vector<std::stri
   }
   try {
     document.root().allow_only({"player"});
-    return read_player(document.root()["player"]);
+    return read_player(document.root()["player"], scenario.video);
   } catch (const BadSetting& error) {
     throw BadInput(document.locate(error));
   }

@@ -124,6 +124,7 @@ Json document_of(const Video& video) {
   Json table{{"variation", video.variation}, {"layering_overhead", video.layering_overhead}};
   if (video.capped) table.update({{"capped", true}, {"keep_bytes", video.keep_bytes}});
   if (video.cap) table["cap"] = cap_document(*video.cap);
+  if (video.renditions) table["renditions"] = true;
   if (video.files.empty()) {
     table["sizes"] = video.sizes;
   } else {

@@ -23,7 +23,7 @@ std::vector<double> Scenario::layer_kbps() const {
         video.cap ? layer_sizes(*this, segment) : video.sizes[segment % video.sizes.size()];
     std::ranges::transform(kbps, sizes, kbps.begin(), std::plus());
   }
-  std::partial_sum(kbps.begin(), kbps.end(), kbps.begin());
+  if (!video.renditions) std::partial_sum(kbps.begin(), kbps.end(), kbps.begin());
   for (double& rate : kbps) rate = rate * 8 / segments / segment_ms;
   return kbps;
 }

@@ -48,7 +48,15 @@ struct Video {
   double keep_bytes = 0.95;
   // Unset until the planner has chosen.
   std::optional<Cap> cap;
+  // Each layer is a whole video, which needs none below it. None is ever empty.
+  bool renditions = false;
 
+  // What outputs call a layer.
+  const char* noun() const { return renditions ? "rendition" : "layer"; }
+  // The index of the lowest layer that this target rests on.
+  std::uint32_t first_needed_for(std::uint32_t target) const {
+    return renditions && target > 0 ? target - 1 : 0;
+  }
   std::uint32_t layers() const { return static_cast<std::uint32_t>(sizes.front().size()); }
 };
 
@@ -187,7 +195,7 @@ struct Scenario {
 
   std::uint32_t phones() const { return groups.back().first_phone + groups.back().phones; }
   std::size_t group_of(std::uint32_t phone) const;
-  // The mean bitrate of each layer with those below it, over the run.
+  // The mean bitrate of each layer with those that it needs, over the run.
   std::vector<double> layer_kbps() const;
   // The largest budget that the carrier and the limits allow.
   std::uint32_t most_slots() const;

@@ -222,6 +222,7 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
             {"promise", scenario.promise},
             {"simulated", settings.simulated},
             {"player", player_json(scenario.player)},
+            {"renditions", scenario.video.renditions},
             {"phones", scenario.phones()},
             {"segments", scenario.segments},
             {"hosts", settings.hosts},

@@ -36,7 +36,9 @@ double chance_both_fail(const Group& group, const Broadcast& broadcast) {
   std::vector<PlacedLayer> layers;
   double if_independent = 0;
   bool are_independent = true;
-  for (const PlacedLayer& placed : std::span(broadcast.layers).first(group.target_layer)) {
+  auto needed = std::span(broadcast.layers).first(group.target_layer);
+  if (broadcast.are_renditions) needed = broadcast.needed_for(group.target_layer, group.loss);
+  for (const PlacedLayer& placed : needed) {
     const LayerAllocation& layer = placed.allocation;
     // In the older codes, local rows are never dependent, and dense rows make up for XOR rows.
     if (layer.code.groups > 1 || (layer.code.weight > 0 && !layer.code.shuffled)) continue;
@@ -76,14 +78,16 @@ double failure_at_sizes(const Scenario& scenario, const Group& group, const Plan
   for (std::uint32_t& bytes : sizes) bytes = static_cast<std::uint32_t>(std::round(factor * bytes));
   if (scenario.video.cap) sizes = cut_to_cap(*scenario.video.cap, sizes);
   Allocation allocation = plan.allocation;
-  for (std::size_t index = 0; index < group.target_layer; ++index) {
+  const std::size_t first = scenario.video.first_needed_for(group.target_layer);
+  for (std::size_t index = first; index < group.target_layer; ++index) {
     LayerAllocation& layer = allocation.layers[index];
     layer.source_packets = divide_up(sizes[index], scenario.packet_bytes_in(layer.mode));
     if (layer.source_packets > layer.packets) return 1;
     if (layer.code.shuffled)
       layer.code = shuffled_code(layer.source_packets, layer.packets, layer.code.sturdy);
   }
-  return 1 - reach_of(scenario, group, Broadcast(scenario.timeline(), allocation)).chance.back();
+  const Broadcast broadcast(scenario.timeline(), allocation, streams_of(scenario));
+  return 1 - reach_of(scenario, group, broadcast).chance.back();
 }
 
 // Another seed has another plan. Its peak fails no more than such a plan may let one segment, and
@@ -201,7 +205,7 @@ void RareMisses::add(const Plan& plan) {
   next_segment_ = plan.segment + divide_up(scenario_.segments, kPlansExamined);
   ++plans_;
   const BlockSampler sampler(scenario_.timeline());
-  const Broadcast broadcast(scenario_.timeline(), plan.allocation);
+  const Broadcast broadcast(scenario_.timeline(), plan.allocation, streams_of(scenario_));
   for (std::size_t index = 0; index < found_.size(); ++index) {
     const Group& group = scenario_.groups[index];
     Found& found = found_[index];

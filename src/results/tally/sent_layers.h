@@ -2,7 +2,7 @@
 
 #include <bitset>
 
-#include "core/coding/plan.h"
+#include "core/scenario/renditions.h"
 
 namespace layercast::inline results {
 
@@ -10,11 +10,12 @@ namespace layercast::inline results {
 class SentLayers {
  public:
   SentLayers() = default;
-  explicit SentLayers(const Allocation& allocation) {
+  SentLayers(const Video& video, const Allocation& allocation)
+      : sent_(highest_sent(video, allocation)) {
     for (std::size_t index = 0; index < allocation.layers.size(); ++index) {
-      unsent_[index] = allocation.layers[index].packets < allocation.layers[index].source_packets;
+      const LayerAllocation& layer = allocation.layers[index];
+      unsent_[index] = video.renditions ? index >= sent_ : layer.packets < layer.source_packets;
     }
-    sent_ = layers_sent(allocation);
   }
 
   bool is_shed(std::uint32_t target) const { return target > sent_; }

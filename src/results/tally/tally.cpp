@@ -11,11 +11,12 @@
 namespace layercast::inline results {
 namespace {
 
-// For each layer from 0, the bitrate of it and all below it.
+// For each layer from 0, the bitrate of it and all that it needs.
 std::vector<double> kbps_by_layer(const Scenario& scenario, std::uint32_t segment) {
   std::vector<double> kbps{0};
   for (const std::uint32_t bytes : layer_sizes(scenario, segment)) {
-    kbps.push_back(kbps.back() + 8.0 * bytes / scenario.segment_ms);
+    const double below = scenario.video.renditions ? 0 : kbps.back();
+    kbps.push_back(below + 8.0 * bytes / scenario.segment_ms);
   }
   return kbps;
 }

@@ -34,9 +34,10 @@ struct ModeLayers {
 
 using LayersByMode = std::map<std::uint8_t, ModeLayers>;
 
-LayersByMode needed_layers(const Group& group, const Allocation& allocation) {
+LayersByMode needed_layers(const Video& video, const Group& group, const Allocation& allocation) {
   LayersByMode modes;
-  for (std::uint32_t index = 0; index < group.target_layer; ++index) {
+  const std::uint32_t first = video.first_needed_for(group.target_layer);
+  for (std::uint32_t index = first; index < group.target_layer; ++index) {
     const LayerAllocation& layer = allocation.layers[index];
     Words slots(words_for(allocation.schedule.size()));
     for (std::size_t slot = 0; slot < allocation.schedule.size(); ++slot) {
@@ -82,7 +83,7 @@ double mean_square(const std::vector<std::uint8_t>& missed, std::uint32_t window
 
 double trace_variance(const Scenario& scenario, const Group& group, const Plan& plan,
                       const BlockSampler& sampler) {
-  const LayersByMode modes = needed_layers(group, plan.allocation);
+  const LayersByMode modes = needed_layers(scenario.video, group, plan.allocation);
   double loop_ms = 0;
   for (const auto& [number, mode] : modes) {
     const auto* trace = std::get_if<TraceReplay>(&mode.channel.process);

@@ -90,9 +90,10 @@ Sentences shortfalls(const RunSettings& settings, const Verdict& verdict, bool b
         share_of(counts.reached + on_time, counts.present() - (doubts - on_time));
     if (by_doubt != (best.value_or(1) >= scenario.promise)) continue;
     found.push_back(fmt::format(
-        "{} reached layer {} in {} of {} ({}), below the promised {}{}.", group.name,
-        group.target_layer, with_commas(counts.reached), counted(counts.present(), "outcome"),
-        percent(*counts.share()), exact_percent(scenario.promise),
+        "{} reached {} {} in {} of {} ({}), below the promised {}{}.", group.name,
+        scenario.video.noun(), group.target_layer, with_commas(counts.reached),
+        counted(counts.present(), "outcome"), percent(*counts.share()),
+        exact_percent(scenario.promise),
         by_doubt
             ? fmt::format(", but it may have been {} {} of them",
                           of_clocks ? "on time or absent in" : "absent from", with_commas(doubts))

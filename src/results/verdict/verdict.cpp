@@ -65,8 +65,9 @@ class Evidence {
 
  private:
   void add_plan(const Plan& plan) {
+    const SentLayers sent(run_.settings().scenario.video, plan.allocation);
     for (std::size_t group = 0; group < shed_.size(); ++group) {
-      if (layers_sent(plan.allocation) < run_.settings().scenario.groups[group].target_layer)
+      if (sent.is_shed(run_.settings().scenario.groups[group].target_layer))
         shed_[group].add(Range::only(plan.segment));
     }
 
@@ -149,7 +150,8 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   for (std::uint32_t segment = 0; segment < segments; ++segment) {
     const SegmentOutcomes outcomes = reader.next();
     const std::optional<Plan> plan = run.plan(segment);
-    const SentLayers sent = plan ? SentLayers(plan->allocation) : SentLayers();
+    const SentLayers sent =
+        plan ? SentLayers(run.settings().scenario.video, plan->allocation) : SentLayers();
     tally.add(outcomes, sent);
     if (plan) tally.add_plan(*plan);
     if (!settings.simulated) faults.add(outcomes, sent);

@@ -52,6 +52,7 @@ class Stage {
 
   Phones& tune(const Kernel& kernel = chosen_kernel()) {
     scenario_.budget = slots_.size();
+    scenario_.video.renditions = renditions;
     scenario_.groups = {{.phones = 100'000, .loss = channel}};
     const Plan& plan = segment.plan;
     phones_.emplace(scenario_, kernel);
@@ -69,6 +70,7 @@ class Stage {
 
   MadeUpSegment segment;
   LossModel channel;
+  bool renditions = false;
 
  private:
   std::size_t stride() const { return slot_stride(segment.plan.packet_bytes); }
@@ -89,6 +91,24 @@ TEST(Phone, NeedsNoRepairWithoutLoss) {
   Stage stage({{1000, 10}, {250, 3}});
   EXPECT_EQ(stage.play(), (Outcome{2, Cause::kNone}));
   EXPECT_EQ(stage.decoded(), stage.segment.layers);
+}
+
+TEST(Phone, PlaysTheHighestRenditionThatItVerifies) {
+  Stage stage(kFourLayers);
+  stage.renditions = true;
+  stage.lose(0, 20);
+  EXPECT_EQ(stage.play(), (Outcome{4, Cause::kNone}));
+  stage.flip(60);
+  EXPECT_EQ(stage.play(), (Outcome{3, Cause::kFailed}));
+  stage.lose(40, 11);
+  EXPECT_EQ(stage.play(), (Outcome{2, Cause::kFailed}));
+  stage.lose(60, 20);
+  EXPECT_EQ(stage.play(), (Outcome{2, Cause::kLoss}));
+  EXPECT_EQ(stage.decoded().at(1), stage.segment.layers[1]);
+  const auto never = [](std::uint32_t) { return false; };
+  EXPECT_EQ(stage.tune().play(0, never), (Outcome{0, Cause::kMissed}));
+  stage.lose(20, 11);
+  EXPECT_EQ(stage.play(), (Outcome{0, Cause::kLoss}));
 }
 
 TEST(Phone, RoundTripsLayersOfAwkwardSizes) {

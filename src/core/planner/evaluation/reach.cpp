@@ -46,11 +46,29 @@ Odds odds_of_no_header(Evaluator& evaluator, std::span<const PlacedLayer> header
           .certainty = Certainty::kSampled};
 }
 
+Reach reach_of_renditions(std::span<const PlacedLayer> layers, std::span<const LayerResult> results,
+                          const LossModel& loss) {
+  Reach reach{std::vector(results.size() + 1, 1.0),
+              std::vector(results.size() + 1, Certainty::kExact)};
+  double best = 0;
+  Certainty certainty = Certainty::kExact;
+  for (std::size_t layer = results.size(); layer > 0; --layer) {
+    const Odds odds = Evaluator::odds_of(results.subspan(layer - 1, 1));
+    const double spoiled = chance_spoiled(loss, layers.subspan(layer - 1, 1));
+    if (layer < layers.size()) certainty = std::max(certainty, Certainty::kBound);
+    reach.chance[layer] = best = std::max(best, 1 - either(odds.failure, spoiled));
+    reach.certainty[layer] = certainty = std::max(certainty, odds.certainty);
+  }
+  reach.square = whole_power(1 - reach.chance.back(), 2);
+  return reach;
+}
+
 Reach reach_of_one(const Broadcast& broadcast, const PhoneModel& phone, std::uint32_t top,
                    const Sampling& sampling) {
   Evaluator evaluator(broadcast.slots, phone, sampling);
   const std::span<const PlacedLayer> layers = broadcast.layers;
   const std::vector<LayerResult> results = evaluator.results(layers.first(top));
+  if (broadcast.are_renditions) return reach_of_renditions(layers, results, *phone.loss);
   Reach reach{{1}, {Certainty::kExact}};
   for (std::uint32_t layer = 1; layer <= top; ++layer) {
     const Odds odds = std::ranges::all_of(layers.first(layer), is_empty)
@@ -138,12 +156,13 @@ bool is_decided(std::span<const Point> points, double chance) {
 
 }  // namespace
 
-PlacedSegment::PlacedSegment(const Allocation& allocation) : layers(place(allocation)) {
+PlacedSegment::PlacedSegment(const Allocation& allocation, Streams streams)
+    : layers(place(allocation)), are_renditions(streams == Streams::kApart) {
   if (is_empty(layers.front())) headers = header_layers(layers);
 }
 
-Broadcast::Broadcast(const Timeline& timeline, const Allocation& allocation)
-    : PlacedSegment(allocation) {
+Broadcast::Broadcast(const Timeline& timeline, const Allocation& allocation, Streams streams)
+    : PlacedSegment(allocation, streams) {
   for (std::uint32_t slot = 0; slot < allocation.schedule.size(); ++slot) {
     if (allocation.schedule[slot] > 0) slots.add(timeline, slot);
   }
@@ -152,6 +171,7 @@ Broadcast::Broadcast(const Timeline& timeline, const Allocation& allocation)
 std::span<const PlacedLayer> PlacedSegment::needed_for(std::uint32_t target,
                                                        const LossModel& loss) const {
   const auto wanted = std::span(layers).first(target);
+  if (are_renditions && target > 0) return wanted.last(1);
   if (target == 0 || !std::ranges::all_of(wanted, is_empty)) return wanted;
   const auto all_lost = [&](const PlacedLayer& layer) {
     return whole_power(mean_loss(in_mode(loss, layer.allocation.mode), 1), layer.slots.size());
@@ -174,7 +194,10 @@ double Reach::variance_over_phones() const {
 }
 
 double Reach::mean_kbps(const Scenario& scenario, const LayerSizes& sizes) const {
-  return std::inner_product(sizes.begin(), sizes.end(), chance.begin() + 1, 0.0) * 8 /
+  std::vector<double> gains(sizes.begin(), sizes.end());
+  if (scenario.video.renditions)
+    std::adjacent_difference(gains.begin(), gains.end(), gains.begin());
+  return std::inner_product(gains.begin(), gains.end(), chance.begin() + 1, 0.0) * 8 /
          scenario.segment_ms;
 }
 

@@ -13,7 +13,7 @@ namespace layercast::inline planner {
 
 // An allocation as phones meet it.
 struct PlacedSegment {
-  explicit PlacedSegment(const Allocation& allocation);
+  explicit PlacedSegment(const Allocation& allocation, Streams streams = Streams::kLayered);
 
   // The layers that a phone must decode to report `target`. If they are all empty, it must still
   // hear a header to know that, which is like a layer of one packet that any packet gives. Of
@@ -24,6 +24,7 @@ struct PlacedSegment {
 
   std::vector<PlacedLayer> layers;
   std::vector<PlacedLayer> headers;  // For each mode that is sent, if the base is empty.
+  bool are_renditions;
 };
 
 // The layers that the promise rests on.
@@ -31,15 +32,17 @@ std::span<const PlacedLayer> needed_by(const Promise& promise, const PlacedSegme
 
 // A placed segment, with the times of its slots.
 struct Broadcast : PlacedSegment {
-  Broadcast(const Timeline& timeline, const Allocation& allocation);
+  Broadcast(const Timeline& timeline, const Allocation& allocation,
+            Streams streams = Streams::kLayered);
   // The schedule counts those slots.
-  Broadcast(UsedSlots used, const Allocation& allocation)
-      : PlacedSegment(allocation), slots(std::move(used)) {}
+  Broadcast(UsedSlots used, const Allocation& allocation, Streams streams = Streams::kLayered)
+      : PlacedSegment(allocation, streams), slots(std::move(used)) {}
 
   UsedSlots slots;
 };
 
 // The chance of getting each layer and all below it. Entry 0, for no layer, is 1.
+// With renditions, the best chance of any from that one up, which bounds the chance of some.
 struct Reach {
   std::vector<double> chance;
   std::vector<Certainty> certainty;

@@ -104,7 +104,8 @@ RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks,
       if (layer + 1 != target) continue;
       PerLane<float> off_target = fails;
       const std::span<const PlacedLayer> needed = pick.segment->needed_for(target, loss);
-      if (needed.data() != pick.segment->layers.data()) fail(needed.front(), off_target);
+      if (!pick.segment->are_renditions && needed.data() != pick.segment->layers.data())
+        fail(needed.front(), off_target);
       lost.on_target += weight * mix.sum_of(off_target);
     }
     lost.bytes += weight * (bytes_sent(run, pick.index) * mix.share() - mix.sum_of(played));

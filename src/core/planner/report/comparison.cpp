@@ -26,7 +26,7 @@ struct Contest {
         layered(planner.memory().search().budgets.own()),
         min_slots(planner.memory().search().min_slots()),
         fixed(planner.memory().fixed_spread()),
-        overhead(scenario.video.layering_overhead) {
+        overhead(scenario.video.renditions ? 0 : scenario.video.layering_overhead) {
     // All send the same video: the one that the plan's cap leaves.
     given.video.capped = false;
     given.coding.packets.clear();
@@ -39,7 +39,7 @@ struct Contest {
     changed.video = {};
     for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
       LayerSizes& sizes = changed.video.sizes.emplace_back(layer_sizes(scenario, segment));
-      std::partial_sum(sizes.begin(), sizes.end(), sizes.begin());
+      if (!scenario.video.renditions) std::partial_sum(sizes.begin(), sizes.end(), sizes.begin());
       for (std::uint32_t& bytes : sizes)
         bytes = static_cast<std::uint32_t>(std::ceil(bytes * factor));
     }
@@ -68,6 +68,7 @@ struct Contest {
   const SmallestBudget& layered;
   std::optional<std::uint32_t> min_slots;
   FixedSpread fixed;
+  // What the scenario's own bytes have more than a stream that looks as good.
   double overhead;
 };
 
@@ -184,6 +185,19 @@ Comparison equal_overhead(const Contest& contest) {
   return contest.row("equal-overhead", ways.back().slots(), contest.taken(ways).policy, 1);
 }
 
+// With the spare slots spent on bitrate. As a best effort does, it sheds peaks where it must.
+Comparison richest_row(const Contest& contest, const std::string& name,
+                       const std::vector<SmallestBudget>& ways, double credit) {
+  const std::uint32_t budget = contest.scenario.budget;
+  const SmallestBudget& taken = contest.taken(ways);
+  const Policy lean = taken.fits(budget) ? taken.policy : taken.policy.shedding();
+  Policy richest = for_bitrate(lean.at_budget(budget));
+  const bool has_room = taken.certified && settle_prices(richest).ratio <= 1;
+  const std::optional<CertifiedRun> rich =
+      has_room ? certified(calibrated(richest), Effort::kUsual) : std::nullopt;
+  return contest.row(name, ways.back().slots(), rich ? rich->policy() : lean, credit);
+}
+
 Comparison simulcast(const Contest& contest) {
   constexpr double kMostOverhead = 10;
   const auto streams_at = [&](double factor) { return contest.with_streams(factor); };
@@ -191,21 +205,43 @@ Comparison simulcast(const Contest& contest) {
   const Problem problem(streams, Streams::kApart);
   const std::vector<SmallestBudget> ways =
       smallest_budgets(problem, {contest.fixed, streams.shed_peaks});
-  // As a best effort does, it sheds peaks where it must.
-  const SmallestBudget& taken = contest.taken(ways);
-  const Policy lean = taken.fits(streams.budget) ? taken.policy : taken.policy.shedding();
-  Policy richest = for_bitrate(lean.at_budget(streams.budget));
-  const bool has_room = taken.certified && settle_prices(richest).ratio <= 1;
-  const std::optional<CertifiedRun> rich =
-      has_room ? certified(calibrated(richest), Effort::kUsual) : std::nullopt;
-  Comparison row = contest.row("simulcast", ways.back().slots(), rich ? rich->policy() : lean,
-                               1 + contest.overhead);
+  Comparison row = richest_row(contest, "simulcast", ways, 1 + contest.overhead);
   if (!row.min_budget || !contest.layered.slots()) return row;
   const double least = 1 / (1 + kMostOverhead);
   const double factor =
       largest_factor(ways.back().policy, *contest.layered.slots(), least, 1, streams_at);
   if (factor > least) row.wins_at_overhead = 1 / factor - 1;
   return row;
+}
+
+// Layers that look as good as the renditions, if that takes `factor` times their bytes.
+Scenario as_layers(const Contest& contest, double factor) {
+  Scenario changed = contest.with_streams(factor);
+  for (LayerSizes& sizes : changed.video.sizes) {
+    std::partial_sum(sizes.begin(), sizes.end(), sizes.begin(),
+                     [](std::uint32_t below, std::uint32_t own) { return std::max(below, own); });
+    std::adjacent_difference(sizes.begin(), sizes.end(), sizes.begin());
+  }
+  return changed;
+}
+
+Comparison layers_for_renditions(const Contest& contest) {
+  constexpr double kMostFactor = 4;
+  const double factor = 1 + contest.scenario.video.layering_overhead;
+  const Scenario layers = as_layers(contest, factor);
+  const Problem problem(layers);
+  const std::vector<SmallestBudget> ways =
+      smallest_budgets(problem, {contest.fixed, layers.shed_peaks});
+  Comparison row = richest_row(contest, "layered", ways, 1 / factor);
+  if (!row.min_budget || !contest.layered.slots()) return row;
+  const double most = largest_factor(ways.back().policy, *contest.layered.slots(), 1, kMostFactor,
+                                     [&](double tried) { return as_layers(contest, tried); });
+  if (most < kMostFactor) row.wins_at_overhead = most - 1;
+  return row;
+}
+
+Comparison other_encoding(const Contest& contest) {
+  return contest.scenario.video.renditions ? layers_for_renditions(contest) : simulcast(contest);
 }
 
 Comparison planned(const std::string& name, const Planner& planner) {
@@ -231,7 +267,7 @@ Comparison no_spread(const Contest& contest) {
 std::vector<Comparison> compare(const Planner& planner, const Assessment& assessment,
                                 const Progress& progress) {
   constexpr std::string_view kTask = "comparing";
-  constexpr std::array kRivals{one_stream, equal_overhead, simulcast, independent_loss,
+  constexpr std::array kRivals{one_stream, equal_overhead, other_encoding, independent_loss,
                                no_spread,  block_fec,      unicast};
   const Contest contest(planner);
   const std::optional<Prediction>& truth = assessment.with_bursts;
@@ -239,6 +275,7 @@ std::vector<Comparison> compare(const Planner& planner, const Assessment& assess
   rows.front() = {"layered", assessment.min_budget, truth ? truth->mean_kbps : assessment.mean_kbps,
                   least_success(contest.scenario, truth ? truth->groups : assessment.groups)};
   if (contest.given.video.cap) rows.front().min_budget = planner.memory().min_slots();
+  if (contest.scenario.video.renditions) rows.front().name = "renditions";
   progress(kTask, 0, 1);
   in_parallel(kRivals.size(),
               threads_for(std::max(contest.scenario.budget, 2 * assessment.min_budget.value_or(0))),

@@ -23,7 +23,7 @@ struct Comparison {
   // The least, over the groups, of the worst phone's chance of its target's quality. Nothing if no
   // group has a target.
   std::optional<double> worst_success;
-  // Only for simulcast: the layering overhead from which it needs no more slots than the layers.
+  // Only in the fourth row: the layering overhead from which layers need no fewer slots.
   std::optional<double> wins_at_overhead;
   // Only for block-fec: `min_budget` over the source packets of its largest segment, less 1.
   // Nothing where peaks are shed.
@@ -43,6 +43,7 @@ struct Comparison {
 //   no-spread         the plan with each segment in its own frame
 //   block-fec         one stream with a dense code, each segment in its own frame, in one mode
 //   unicast           each judged phone its own target, sent again until it arrives
+// With renditions the first is called `renditions`, and the fourth is `layered`.
 // `assessment` is assess(planner).
 std::vector<Comparison> compare(const Planner& planner, const Assessment& assessment,
                                 const Progress& progress = no_progress);

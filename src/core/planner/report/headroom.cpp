@@ -266,7 +266,7 @@ std::vector<Headroom> headroom(const Planner& planner) {
 std::vector<QualityAtLoss> quality_by_loss(const Scenario& scenario, const LossModel& model,
                                            const Allocation& allocation,
                                            std::span<const double> losses) {
-  const Broadcast broadcast(scenario.timeline(), allocation);
+  const Broadcast broadcast(scenario.timeline(), allocation, streams_of(scenario));
   Sampling sampling = Precision::for_groups_of(scenario, 16).sampling;
   sampling.rarity = 0.1;
   std::vector<QualityAtLoss> curve;

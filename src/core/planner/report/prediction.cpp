@@ -155,9 +155,13 @@ Prediction predict(const Scenario& scenario, const PlannedRun& run,
 std::vector<DecodeCost> decode_costs(const Scenario& scenario, const Allocation& allocation) {
   const Broadcast broadcast(scenario.timeline(), allocation);
   PathSet crowd = crowd_paths(scenario, broadcast.slots);
-  std::vector<DecodeCost> costs;
+  std::vector<DecodeCost> costs(broadcast.layers.size());
   std::vector<float> gets_there;
-  for (const PlacedLayer& layer : broadcast.layers) {
+  // A phone goes up the layers while it succeeds, and down the renditions while it fails.
+  const bool descends = scenario.video.renditions;
+  for (std::size_t step = 0; step < costs.size(); ++step) {
+    const std::size_t rung = descends ? costs.size() - 1 - step : step;
+    const PlacedLayer& layer = broadcast.layers[rung];
     const std::span<const PathBatch> paths = crowd.in_mode(layer.allocation.mode);
     gets_there.resize(paths.size() * kLanes, 1);
     const LayerAllocation& its = layer.allocation;
@@ -165,9 +169,9 @@ std::vector<DecodeCost> decode_costs(const Scenario& scenario, const Allocation&
     std::vector<double> shares(its.packets + 1);  // By the packets heard.
     for (std::size_t path = 0; path < gets_there.size(); ++path) {
       shares[its.source_packets + outcomes.spare[path]] += gets_there[path] / gets_there.size();
-      gets_there[path] *= 1 - outcomes.failure[path];
+      gets_there[path] *= descends ? outcomes.failure[path] : 1 - outcomes.failure[path];
     }
-    DecodeCost& mean = costs.emplace_back();
+    DecodeCost& mean = costs[rung];
     for (std::uint32_t heard = 0; heard <= its.packets; ++heard) {
       if (shares[heard] == 0) continue;
       const DecodeCost cost = decode_cost(its, scenario.packet_bytes_in(its.mode), heard);

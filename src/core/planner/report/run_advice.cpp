@@ -65,7 +65,7 @@ Scenario fit_for_fixed_packets(Scenario scenario) {
     std::ranges::transform(largest, uncut_sizes(scenario, segment), largest.begin(),
                            std::ranges::max);
   }
-  scenario.video = {.sizes = {largest}};
+  scenario.video = {.sizes = {largest}, .renditions = scenario.video.renditions};
   if (scenario.coding.scheme == Scheme::kAuto) scenario.coding.scheme = Scheme::kSystematic;
   return scenario;
 }

@@ -99,10 +99,12 @@ std::vector<Pick> PlannedRun::picks(std::size_t count, std::uint64_t key) const 
 
 std::vector<PlacedPick> PlannedRun::placed_picks(std::size_t count, std::uint64_t key) const {
   std::vector<PlacedPick> placed;
+  const Streams streams = streams_of(policy_.problem().scenario());
   for (const Pick& pick : picks(count, key)) {
     const bool is_repeat = !placed.empty() && placed.back().index == pick.index;
-    placed.push_back({pick, is_repeat ? placed.back().segment
-                                      : std::make_shared<PlacedSegment>(allocation(pick.index))});
+    placed.push_back(
+        {pick, is_repeat ? placed.back().segment
+                         : std::make_shared<PlacedSegment>(allocation(pick.index), streams)});
   }
   return placed;
 }

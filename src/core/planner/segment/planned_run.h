@@ -33,7 +33,9 @@ class PlannedRun {
   bool is_steady() const { return classes_.size() == 1; }
 
   Allocation allocation(std::size_t index) const;
-  Broadcast broadcast(std::size_t index) const { return {block_.slots, allocation(index)}; }
+  Broadcast broadcast(std::size_t index) const {
+    return {block_.slots, allocation(index), streams_of(policy_.problem().scenario())};
+  }
   // It differs between any two runs that are sent differently.
   std::uint64_t key() const;
 

@@ -132,11 +132,14 @@ std::vector<std::string_view> mode_names(const Setting& asking, const Scenario& 
   return names;
 }
 
-VideoPlayer read_player(const Setting& table) {
+VideoPlayer read_player(const Setting& table, const Video& video) {
   table.allow_only({"key_frame_every", "hold_s"});
   VideoPlayer player;
   read_if_given(table["key_frame_every"], 1, kMaxSegments, player.key_frame_every);
   if (table["hold_s"]) player.hold_s = table["hold_s"].number({0, kLongestHoldS});
+  if (video.renditions && player != VideoPlayer()) {
+    table.refuse("does not go with renditions, of which a phone decodes only the highest");
+  }
   return player;
 }
 
@@ -166,7 +169,7 @@ Scenario read_scenario(const Setting& document, Attachments& attachments) {
   read_promise(document, scenario);
   read_video(document, scenario, attachments);
   scenario.coding = read_coding(document["coding"], scenario);
-  scenario.player = read_player(document["player"]);
+  scenario.player = read_player(document["player"], scenario.video);
   scenario.groups = read_groups(document, scenario, attachments);
   if (const Setting events = document["event"]) {
     for (const Setting& event : events.list(kMaxEvents)) {

@@ -77,7 +77,7 @@ inline constexpr std::array<std::string_view, 4> kRadioKeys{"sinr_db", "fading",
                                                             "drift_s"};
 std::optional<RadioLink> read_radio_link(const Setting& table, const Scenario& scenario,
                                          Attachments& attachments);
-VideoPlayer read_player(const Setting& table);
+VideoPlayer read_player(const Setting& table, const Video& video);
 
 // Then the model's own process is the first mode's trace, and is not written.
 bool has_trace_for_each_mode(const LossModel& model);

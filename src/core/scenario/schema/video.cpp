@@ -27,18 +27,19 @@ void check_layer_bytes(const Setting& source, double bytes, const Scenario& scen
   }
 }
 
-LayerSizes sizes_from_rates(const Setting& rates, const Scenario& scenario) {
+LayerSizes sizes_from_rates(const Setting& rates, bool renditions, const Scenario& scenario) {
   constexpr double kMostKbps = 1e9;
   LayerSizes sizes;
   double kbps_below = 0;
   for (const Setting& rate : rates.list(kMaxLayers)) {
     const double kbps = rate.number(Bounds::above(0, kMostKbps));
     if (kbps < kbps_below) {
-      rate.refuse("is less than the " + to_text(kbps_below) +
-                  " before it, but each rate includes the layers below");
+      rate.refuse("is less than the " + to_text(kbps_below) + " before it, but " +
+                  (renditions ? "renditions must rise" : "each rate includes the layers below"));
     }
+    const double own_kbps = renditions ? kbps : kbps - kbps_below;
     // Up to a whole byte, though not for the error of a decimal fraction.
-    const double bytes = std::ceil((kbps - kbps_below) * scenario.segment_ms / 8 - 1e-6);
+    const double bytes = std::ceil(own_kbps * scenario.segment_ms / 8 - 1e-6);
     check_layer_bytes(rate, bytes, scenario);
     sizes.push_back(static_cast<std::uint32_t>(bytes));
     kbps_below = kbps;
@@ -80,15 +81,16 @@ Field read_field(const Setting& field) {
 void read_video(const Setting& document, Scenario& scenario, Attachments& attachments) {
   const Setting table = document["video"];
   table.allow_only({"layer_kbps", "layer_packets", "sizes", "columns", "files", "variation",
-                    "layering_overhead", "capped", "keep_bytes", "cap"});
+                    "layering_overhead", "renditions", "capped", "keep_bytes", "cap"});
   const std::optional<std::string_view> key = table.at_most_one_of(kVideoSources);
   if (!key) table.refuse("needs " + one_of(kVideoSources));
   const Setting source = table[*key];
   if (table["columns"] && key != "sizes") table["columns"].refuse("applies only to sizes");
 
   Video& video = scenario.video;
+  const bool renditions = table["renditions"] && table["renditions"].flag();
   const auto segments = document["segments"] ? std::optional(scenario.segments) : std::nullopt;
-  if (key == "layer_kbps") video.sizes = {sizes_from_rates(source, scenario)};
+  if (key == "layer_kbps") video.sizes = {sizes_from_rates(source, renditions, scenario)};
   if (key == "layer_packets") video.sizes = {sizes_from_packets(source, scenario)};
   if (key == "sizes")
     video.sizes = attachments.read_sizes(source, table["columns"], scenario.segment_ms);
@@ -103,7 +105,11 @@ void read_video(const Setting& document, Scenario& scenario, Attachments& attach
     video.layering_overhead = overhead.number(Bounds::below(0, 1));
   }
   read_capping(table, attachments.are_stored(), video);
+  video.renditions = renditions;
   for (const LayerSizes& row : video.sizes) {
+    if (renditions && std::ranges::min(row) * (1 - video.variation) < 1) {
+      source.refuse("may leave a rendition empty in some segment, but each is a whole video");
+    }
     check_layer_bytes(source, std::ranges::max(row) * (1 + video.variation), scenario);
   }
 }
