@@ -15,21 +15,25 @@ function isSent({ packets, source_packets }) {
   return packets >= source_packets;
 }
 
-/** @param {SegmentPlan} plan */
-function layerTable({ layers, budget }) {
+/**
+ * @param {SegmentPlan} plan
+ * @param {boolean} renditions
+ */
+function layerTable({ layers, budget }, renditions) {
+  const noun = renditions ? "Rendition" : "Layer";
   const modes = layers.some(({ mode }) => mode !== null);
   let below = 0;
   return table(
-    ["Layer", ...(modes ? [term("mode", "Mode")] : []), term("code", "Code"), "Video up to here",
-      "Source packets", "Packets sent", "Of the budget"],
+    [noun, ...(modes ? [term("mode", "Mode")] : []), term("code", "Code"),
+      renditions ? "Video" : "Video up to here", "Source packets", "Packets sent", "Of the budget"],
     layers.map((layer, index) => {
       const sentAs = layer.packets > 0 ? codeName(layer) : "empty";
       return [
-        keyed(`Layer\u00a0${index + 1}`, layerColour(index + 1, layers.length)),
+        keyed(`${noun}\u00a0${index + 1}`, layerColour(index + 1, layers.length)),
         ...(modes ? [layer.packets > 0
           ? named(`${layer.mode}, ${counted(layer.packet_bytes, "byte")}`) : ""] : []),
         isSent(layer) ? sentAs : element("span.warning", "not sent"),
-        kbps((below += layer.kbps)),
+        kbps(renditions ? layer.kbps : (below += layer.kbps)),
         commas(layer.source_packets),
         commas(layer.packets),
         percent(layer.packets / budget),
@@ -49,6 +53,6 @@ function planCard(report) {
       (sent < whole ? `${figure(sent)} of the video's ${kbps(whole)}` : `${kbps(whole)} of video`) +
       ". Source packets are the video itself, and the rest are ",
     term("repair packet", "repair packets"), "."],
-    layerTable(plan),
+    layerTable(plan, report.renditions),
     ...scheduleParts(report, plan));
 }
