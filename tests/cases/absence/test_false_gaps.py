@@ -22,7 +22,7 @@ from cases.harness.case import (
     write,
 )
 from cases.harness.cluster import COLLECTORS, FORTY_PHONES, TOWERS, small_cluster
-from cases.harness.commands import rows, simulate
+from cases.harness.commands import no_head_start, rows, simulate
 from cases.harness.lab import LabCluster, on
 from cases.harness.processes import family, send, words_of
 from cases.harness.shim import preloading
@@ -39,7 +39,8 @@ def test_a_loss_of_power_hides_no_acknowledged_miss():
 
     With --control, the towers do not pause.
     """
-    BURST = '[[event]]\nat_s = 2\nfor_s = 1\ngroup = "*"\nloss = 0.3\n'
+    # Segment 11 alone. A miss before the pause would be confirmed, and break the run anyway.
+    BURST = '[[event]]\nat_s = 2.75\nfor_s = 0.25\ngroup = "*"\nloss = 0.5\n'
 
     def reboot_next(node):
         """Its next process finds another boot id, as after a loss of power."""
@@ -57,14 +58,16 @@ def test_a_loss_of_power_hides_no_acknowledged_miss():
 
     cluster = LabCluster(1).start()
     scenario = write("burst.toml", (DATA / "one-group.toml").read_text() + BURST)
-    options = "--segments=10", "--set=spread_ms=0", "--set=deadline_ms=250", "--set=budget=130"
+    options = *no_head_start(deadline_ms=250, seconds=10), "--set=budget=130"
     need(simulate(scenario, *options)["verdict"] == "broken", "the burst does not break the run")
     reboot_next(cluster.lab.nodes["host-1"])
     pause = [] if CONTROL else on(TOWERS, Kind.PAUSE, 2.9, 4.1)
-    # Segment 2 is decoded just after 3 s, and sealed at 3.5 s.
+    # Segment 11 is decoded just after 3 s, and sealed at 3.5 s.
     faults = pause + on("host-1", Kind.KILL, 4, 5)
     verdict = cluster.rehearse("run", faults, *options, scenario=scenario)
     cluster.tell("run", verdict)
+    confirmed = any(row.layer for row in rows("run") if row.segment == 11)
+    need(CONTROL or not confirmed, "the batch was confirmed in spite of the pause")
     conclude(verdict["verdict"] != "kept", f"{verdict['headline']}; present {verdict['causes']}")
 
 

@@ -23,7 +23,7 @@ from cases.harness.case import (
     write,
 )
 from cases.harness.cluster import TOWERS, bare_cluster
-from cases.harness.commands import harm, rows, sets, spoilt, summary
+from cases.harness.commands import harm, no_head_start, rows, sets, spoilt, summary
 from cases.harness.lab import LabCluster, on
 from cases.harness.processes import send, start
 from cases.harness.runs import STAND, Run
@@ -295,7 +295,7 @@ def test_a_pause_during_a_reading_changes_no_acknowledged_outcome():
 @fault_case("C31")
 def test_acknowledged_batches_keep_their_layers_after_a_loss_of_power():
     """Both towers pause for 1.2 s, which is said to change no outcome. Just before they wake, a
-    host loses power. The batches that the collectors had acknowledged must keep their layers.
+    host loses power. The batches that the collectors had acknowledged must not be `in_doubt`.
 
     With --control, the towers do not pause.
     """
@@ -317,11 +317,13 @@ def test_acknowledged_batches_keep_their_layers_after_a_loss_of_power():
     cluster = LabCluster(2).start()
     reboot_next(cluster.lab.nodes["host-1"])
     pause = [] if CONTROL else on(TOWERS, Kind.PAUSE, 2.9, 4.1)
-    # Segment 2 is decoded just after 3 s, and sealed at 3.75 s.
-    options = "--segments=8", "--set=spread_ms=0", "--set=deadline_ms=500", "--set=budget=130"
+    # Segment 5 is decoded just after 3 s, and sealed at 3.75 s.
+    options = *no_head_start(deadline_ms=500, seconds=8), "--set=budget=130"
     verdict = cluster.rehearse("run", pause + on("host-1", Kind.KILL, 4, 5), *options)
     cluster.tell("run", verdict)
-    doubted = {row.segment for row in rows("run") if row.cause == "in_doubt" and row.segment <= 2}
+    confirmed = any(row.layer for row in rows("run") if row.segment == 5)
+    need(CONTROL or not confirmed, "the batch was confirmed in spite of the pause")
+    doubted = {row.segment for row in rows("run") if row.cause == "in_doubt" and row.segment <= 5}
     conclude(not doubted, f"{verdict['verdict']}; in doubt {doubted}; {verdict['reasons'][-1:]}")
 
 

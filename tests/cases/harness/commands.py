@@ -3,6 +3,7 @@
 import collections
 import csv
 import json
+import math
 import re
 import subprocess
 import tempfile
@@ -37,6 +38,23 @@ def counted(*words):
 def sets(*settings, **keys):
     pairs = (f"{key}={value}" for key, value in keys.items())
     return [f"--set={setting}" for setting in (*settings, *pairs)]
+
+
+def no_head_start(deadline_ms, seconds, planned_s=6):
+    """Options that give one-group.toml just this long to decode, by segments that are no longer.
+
+    Its fades shrink with them, and so take as many slots as before.
+    """
+    return [
+        f"--segments={math.ceil(1000 * seconds / deadline_ms)}",
+        *sets(
+            f"group.*.burst_ms={15 * deadline_ms / 1000}",
+            segment_ms=deadline_ms,
+            deadline_ms=deadline_ms,
+            spread_ms=0,
+            plan_ahead=math.ceil(1000 * planned_s / deadline_ms),
+        ),
+    ]
 
 
 def _fault_keys(at_s, action, node, for_s=None):
