@@ -39,6 +39,14 @@ WITHOUT_UDP = Conditions(longest_datagram=0)
 DISTANT = Conditions(loss=0.02, delay_ms=10)
 # Nothing but the lead is left to absorb a fault.
 NO_SLACK = ["--set=deadline_ms=200", "--set=spread_ms=0"]
+# Nor does a block open early. The crowd's fades shrink with its segments.
+NO_HEAD_START = [
+    *NO_SLACK,
+    "--set=segment_ms=200",
+    "--set=plan_ahead=30",
+    "--set=group.near.burst_ms=3",
+    "--set=group.far.burst_ms=12",
+]
 # A cohort has 50 ms.
 LATE_SPREAD = ["--set=spread_ms=950"]
 CHANGES = [f"outcomes changed: {cause}" for cause in ("missed", "feed", "off_air", "in_doubt")]
@@ -316,7 +324,7 @@ SCHEDULES = {
     ),
     # With the time from its relay alone, a host would be in doubt by more than the deadline.
     "far_from_the_towers": Schedule(
-        5, [], must_not_see=CHANGES, options=NO_SLACK, conditions=Conditions(delay_ms=55)
+        25, [], must_not_see=CHANGES, options=NO_HEAD_START, conditions=Conditions(delay_ms=55)
     ),
     "kestrel_arena": Schedule(
         10,

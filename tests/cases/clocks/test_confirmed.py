@@ -166,9 +166,7 @@ def test_a_slow_uplink_leaves_no_doubt_with_a_short_deadline():
     cluster = LabCluster(2).start()
     host = cluster.lab.nodes["host-1"].node
     prepare_delay(host, compile_c("delay_line", TMP))
-    run = cluster.air(
-        "run", "--segments=6", "--set=spread_ms=0", "--set=deadline_ms=40", "--phones=40"
-    )
+    run = cluster.air("run", *no_head_start(deadline_ms=40, seconds=6), "--phones=40")
     run.at(1)
     if not CONTROL:
         route = "ip route add 198.18.0.0/24 dev slow"
@@ -191,12 +189,12 @@ def test_distant_towers_leave_no_doubt_without_the_operator():
     verdict, _ = rehearse(
         [] if CONTROL else [(["operator"], "kill", 1, 9)],
         hosts=2,
-        segments=8,
-        settings=["spread_ms=0", "deadline_ms=50"],
+        segments=160,
+        settings=["spread_ms=0", "segment_ms=50", "deadline_ms=50", "plan_ahead=120"],
         network={"delay_ms": 60, "only_for_hosts": True},
         scenario=DATA / "one-group.toml",
         receivers=1,
-        options=["--phones=40"],
+        options=["--phones=40", "--set=group.*.burst_ms=0.75"],
     )
     conclude(not verdict["causes"].get("in_doubt"), summary(verdict))
 
