@@ -20,7 +20,7 @@ from cases.harness.case import (
     wait_for,
 )
 from cases.harness.cluster import TOWERS, Cluster, bare_cluster
-from cases.harness.commands import rows
+from cases.harness.commands import no_head_start, rows
 from cases.harness.lab import LabCluster, on
 from cases.harness.processes import children, family, send, start, words_of
 from cases.harness.runs import STAND, Run
@@ -552,7 +552,7 @@ def test_a_freeze_shows_although_the_way_back_slows_by_as_much():
             node._command = [*clock.prefix, *node._command]
     way = SlowWay([cluster.lab.nodes[name].node.address for name in MACHINE], 200_000)
 
-    options = "--segments=10", "--set=plan_ahead=10", "--set=spread_ms=0", "--set=deadline_ms=150"
+    options = no_head_start(deadline_ms=150, seconds=10, planned_s=10)
     run = cluster.start().air("run", *options, "--phones=40", prefix=clock.prefix)
     run.at(2.5)
     if not CONTROL:
@@ -561,7 +561,7 @@ def test_a_freeze_shows_although_the_way_back_slows_by_as_much():
     verdict = run.result()
     cluster.tell("run", verdict)
     late = sorted(
-        {row.segment for row in rows("run") if row.layer and not row.absent} & {*range(4, 9)}
+        {row.segment for row in rows("run") if row.layer and not row.absent} & {*range(27, 60)}
     )
     conclude(not late, f"{verdict['verdict']}; late and yet on time: segments {late}")
 
