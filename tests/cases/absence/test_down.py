@@ -180,22 +180,22 @@ def test_a_death_before_air_time_is_down():
         run = cluster.run(
             "run", "--segments=10", "--receivers-per-host=2", "--wait=12", scenario=CROWD
         )
-        # All but the spare are ready within a second. `run` then waits 5 s for it.
-        time.sleep(3)
         if before_air:
+            need(wait_for(lambda: "the cluster's run" in cluster.log("host-2"), 30), "no run came")
+            # All but the spare are ready within a second. `run` then waits 5 s for it. It would not
+            # start without a dead host, but takes 3 s to miss one that stands still.
+            time.sleep(4)
+            cluster.signal(signal.SIGSTOP, "host-2")
+            need(wait_for(lambda: "Starting although" in run.said, 15), "the run did not start")
             cluster.kill("host-2")
-            # A `run` that waits for the host is right too.
-            limit = time.monotonic() + 6
-            while "On air." not in run.said and time.monotonic() < limit:
-                time.sleep(0.005)
-            time.sleep(3)
+            need("the run time is" not in cluster.log("host-2"), "host-2 had learnt the time")
+            run.on_air()
         else:
             run.on_air()
             cluster.kill("host-2")
-            run.at(3)
+        run.at(3)
         cluster.start("host-2")
-        if run.process.wait(90) == 4:
-            finish(RIGHT, "run refused to start without the host")
+        run.result()
         verdict = verdict_of(run.out, "--cluster", cluster.path, "--wait=5")
         cluster.kill()
         return (
