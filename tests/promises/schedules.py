@@ -461,7 +461,7 @@ SCHEDULES = {
     # over. If relays then vouch for each other in a ring, the feed stalls again at some deadline.
     "first_tier_cut_from_towers": Schedule(
         8,
-        on(FIRST_TIER, Kind.CUT, 2.3, 17.8, "tower"),
+        on(FIRST_TIER, Kind.CUT, 0.5, 17.8, "tower"),
         options=["--set=segment_ms=2200", "--set=deadline_ms=400", "--set=spread_ms=0"],
         hosts=15,
         conditions=Conditions(loss=0.01, delay_ms=20),
@@ -476,9 +476,10 @@ SCHEDULES = {
         must_not_see=CHANGES,
         options=[*WIDE_STREAM, "--set=spread_ms=0"],
     ),
+    # Each begins 0.15 s before a frame's last bundle leaves, given the head start.
     "cuts_with_a_short_deadline": Schedule(
         12,
-        _cuts_in_turn([(1.85, end) for end in (3.0, 3.3, 4.6, 3.35, 4.25, 5.3)]),
+        _cuts_in_turn([(1.05, end) for end in (2.2, 2.5, 3.8, 2.55, 3.45, 4.5)]),
         must_see=["outcomes absent: cut_off"],
         must_not_see=CHANGES,
         options=[*NO_SLACK, *WIDE_STREAM],
@@ -487,7 +488,7 @@ SCHEDULES = {
     # These end before any proof of a cut could come, so the lead has to cover them.
     "short_cuts_with_a_short_deadline": Schedule(
         9,
-        _cuts_in_turn([(1.85, end) for end in (2.3, 2.4, 2.6, 2.4, 2.6, 2.3)]),
+        _cuts_in_turn([(1.25, end) for end in (1.7, 1.8, 2.0, 1.8, 2.0, 1.7)]),
         must_not_see=CHANGES + ABSENCES,
         options=["--set=deadline_ms=400", "--set=spread_ms=0", *WIDE_STREAM],
         hosts=6,
