@@ -129,7 +129,7 @@ def test_a_stopped_receiver_costs_the_other_nothing():
     lab.PERFECT = Conditions(delay_ms=30)
     cluster = lab.LabCluster(10).start()
     cluster._options = ["--receivers-per-host=2"]
-    run = cluster.air("run", "--segments=14", wait_s=30)
+    run = cluster.air("run", "--segments=14", "--min-hosts=10", wait_s=30)
     cluster.strike(lab.on("host-10/0", Kind.PAUSE, 7, 11), run)
     run.at(2)
     if not CONTROL:

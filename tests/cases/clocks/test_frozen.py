@@ -73,6 +73,7 @@ def test_a_freeze_shows_although_the_operator_shares_it():
     clock = OwnClock()
     cluster = bare_cluster(12, prefix=lambda name: clock.prefix if "tower" in name else ())
     options = ["--cluster", cluster.path, "--receivers-per-host", 1, "--wait", 15, "--phones", 48]
+    options += ["--min-hosts", 12]
     run = Run("run", scenario, *options, prefix=clock.prefix if CONTROL else ()).on_air()
     run.at(3)
     begin = time.monotonic() - run.zero

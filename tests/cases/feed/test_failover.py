@@ -185,7 +185,8 @@ def test_hosts_find_the_tower_that_is_on_air():
     faults = on([f"host-{number}" for number in range(1, 9)], Kind.KILL, 1, 17)
     faults += on("tower-2", Kind.CUT, 1, 17, "store")
     faults += [] if CONTROL else on("tower-1", Kind.KILL, 0.8, 4)
-    verdict = cluster.rehearse("run", faults, "--segments=16", "--set=plan_ahead=10")
+    options = "--segments=16", "--set=plan_ahead=10", "--min-hosts=10"
+    verdict = cluster.rehearse("run", faults, *options)
     starved = [
         row for row in rows("run") if row.phone % 10 >= 8 and row.cause in ("feed", "off_air")
     ]

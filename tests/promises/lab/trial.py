@@ -188,6 +188,9 @@ class _Rehearsal:
     def _start_run(self, name: str, options: list[str]) -> Operator:
         trial = self._trial
         operator = Operator(self._program, self._lab.cluster.path, self._home / name, trial.wait_s)
+        # By default, `run` may leave out one host in ten.
+        if trial.hosts >= 10:
+            options = [*options, f"--min-hosts={trial.hosts}"]
         operator.run(trial.scenario, f"--receivers-per-host={trial.receivers_per_host}", *options)
         return operator
 
