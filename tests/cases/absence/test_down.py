@@ -56,7 +56,7 @@ def test_a_stopped_and_restarted_host_leaves_nothing_unreported():
     cluster.start("host-1")
     verdict = run.result()
     print(*verdict["reasons"])
-    conclude(verdict["verdict"] == "kept", summary(verdict))
+    conclude(verdict["verdict"] == "kept" and not silent_hosts(verdict), summary(verdict))
 
 
 @fault_case("C20")
@@ -73,7 +73,10 @@ def test_a_kill_beside_a_stopped_receiver_leaves_nothing_unreported():
     faults = STOP + on("host-1", Kind.KILL, 6.5, 7)
     verdict = cluster.rehearse("run", faults, "--segments=10", *LONG_DEADLINE, wait_s=4)
     cluster.tell("run", verdict)
-    conclude(verdict["verdict"] == "kept", f"{verdict['verdict']}: {verdict['reasons']}")
+    conclude(
+        verdict["verdict"] == "kept" and not silent_hosts(verdict),
+        f"{verdict['verdict']}: {verdict['reasons']}",
+    )
 
 
 @fault_case("C21")
@@ -393,7 +396,7 @@ def test_a_failed_first_start_leaves_the_gap_down():
             cluster.start("host-1")
             time.sleep(0.5)
         need(run.finish().status in (0, 1), run.said)
-        need(run.json["unreported"] == 0, "outcomes are unreported")
+        need(not silent_hosts(run.json), "a host has not given its own account")
         failed, down = run.json["causes"].get("failed", 0), run.json["absences"].get("down", 0)
         return failed == 0, f"{run.verdict}: {down} outcomes are down, and {failed} are failed"
 

@@ -29,6 +29,7 @@ from cases.harness.case import (
 from cases.harness.cluster import FORTY_PHONES, FOUR_PHONES, STORES, Cluster, small_cluster
 from cases.harness.commands import faults
 from cases.harness.processes import children, family, states_of
+from cases.harness.runs import silent_hosts
 from cases.harness.sectors import bad_sector
 from cases.marks import fault_case
 
@@ -318,11 +319,11 @@ def test_a_node_restarts_although_nobody_reads_its_log():
         finally:
             reader.kill()
             reader.wait()
-        status, lost = supervisor.poll(), run.json["unreported"]
+        status, silent = supervisor.poll(), silent_hosts(run.json)
         fate = "runs" if status is None else f"ended with {status}"
         return (
-            status is None and lost == 0,
-            f"the supervisor {fate}; {run.verdict}, with {lost} of 320 outcomes unreported",
+            status is None and not silent,
+            f"the supervisor {fate}; {run.verdict}; silent hosts: {silent}",
         )
 
     conclude(*trial(small_cluster(2, FORTY_PHONES)))

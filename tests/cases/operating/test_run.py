@@ -38,7 +38,7 @@ from cases.harness.cluster import (
 from cases.harness.commands import call, faults, rows, summary
 from cases.harness.lab import LabCluster
 from cases.harness.processes import start
-from cases.harness.runs import STAND, Run, verdict_of
+from cases.harness.runs import STAND, Run, silent_hosts, verdict_of
 from cases.harness.schedule import each, rehearse
 from cases.marks import fault_case
 
@@ -104,7 +104,7 @@ def test_all_may_restart_without_the_operator():
         n for (segment, kind), n in run.counts().items() if segment > 14 and kind == "none"
     )
     finish(
-        RIGHT if played and not verdict["unreported"] else BUG,
+        RIGHT if played and not silent_hosts(verdict) else BUG,
         f"{summary(verdict)}; {played} of the last five segments' 2000 outcomes were played",
     )
 
