@@ -543,6 +543,7 @@ SCHEDULES = {
         + on("host-2", Kind.REWIND, 11.4, 13.2)
         + on("host-3", Kind.REWIND, 8.6, 9.2),
         must_see=["outcomes unreported"],
+        must_not_see=[GONE, IN_DOUBT],
         verdict="incomplete",
         hosts=4,
     ),

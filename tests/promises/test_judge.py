@@ -179,6 +179,16 @@ def test_starved_receivers_keep_back_no_report_that_their_host_had_sealed() -> N
     assert not may_be_unreported("host-1/*", 17)
 
 
+def test_a_lost_host_is_not_in_doubt_where_it_has_reported() -> None:
+    def doubts(fed: set[int]) -> bool:
+        times = timeline(Fault("host-1", Kind.WIPE, 10.2, 20))
+        excuses = Allowances(times, Links(times, {}), [], fed_hosts=lambda _: fed).excuses(8)
+        return bool(excuses[0] & Excuse.IN_DOUBT)
+
+    assert doubts({1})
+    assert not doubts({0, 1})
+
+
 def test_a_witnessed_cut_leaves_a_doubt_only_near_the_starving_of_its_host() -> None:
     def doubts(starved: str, segment: int) -> bool:
         times = timeline(Fault("host-1", Kind.CUT, 5, 30), Fault(starved, Kind.STARVE, 15, 15.2))

@@ -292,6 +292,9 @@ class Allowances:
         sure = surely_gone(loss, away, timeline, self._links) - self.off_air
         since = self._hindered_since(as_a_wipe, _keeping_reports_back(as_a_wipe))
         for segment in range(max(0, self._first_unsealed(as_a_wipe, since)), beyond):
+            # Its own batch is there and lacks no slot, so its loss explains nothing.
+            if segment not in sure and loss.host in self._fed_hosts(segment):
+                continue
             excuse = Excuse.AWAY | Excuse.PROVED_GONE if segment in sure else UNPROVEN
             if segment in away and self._fed_hosts(segment):
                 excuse |= Excuse.GONE
