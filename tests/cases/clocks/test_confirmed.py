@@ -108,12 +108,15 @@ def test_a_host_back_in_the_next_run_confirms_the_last():
         cut.join()
         time.sleep(4)
     second = cluster.run("second", "--segments=2", "--wait=30", "--min-hosts=1")
-    need(second.result(), "no second run")
+    log = cluster.home / "nodes/host-2/log"
+    need(wait_for(lambda: log.read_text().count("the cluster's run") == 2, 30), "no second run")
+    need(CONTROL or cut.is_alive(), "the cut ended before the second run began")
+    second.result()
     cut.join()
     verdict = cluster.fetched("first")
     cluster.tell("first", verdict)
     conclude(
-        verdict["verdict"] == "kept",
+        verdict["verdict"] == "kept" and not silent_hosts(verdict),
         f"{verdict['verdict']}; present {verdict['causes']}; {verdict['reasons'][-1:]}",
     )
 
