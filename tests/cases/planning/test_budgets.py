@@ -32,7 +32,7 @@ from cases.harness.claims import (
     share_is_kept,
     write_trace,
 )
-from cases.harness.commands import as_json, call, sets, simulate
+from cases.harness.commands import as_json, call, counted, sets, simulate
 from cases.harness.tables import ask, record, sum_up
 from cases.marks import case
 
@@ -123,17 +123,24 @@ trace = { file = "walk.txt", format = "1-is-lost", interval_ms = 10 }
 def test_a_strict_promise_on_varying_sizes_is_certified_by_counting():
     """A promise of 99.9% with sizes that vary must not take minutes to plan. It did, since every
     size's XOR rows were decoded on samples. Now they need only the law, and must cost nothing
-    that dense rows do not. `bench/run limits` has the time.
+    that dense rows do not. The bug took 40 times as long as dense rows, so ten times their
+    instructions are too many. `bench/run limits` has the time.
     """
     words = ["plan", KESTREL, *sets("promise=0.999", "video.variation=0.2", "segments=60")]
-    plan, dense = as_json(*words), as_json(*words, *sets("coding.scheme=systematic"))
+
+    def planned(*settings):
+        done, instructions = counted(*words, *sets(*settings), "--json")
+        return json.loads(done.stdout), instructions
+
+    (plan, work), (dense, dense_work) = planned(), planned("coding.scheme=systematic")
     weights = [layer["weight"] for layer in plan["layers"]]
     worst = min(group["worst_success"] for group in plan["groups"])
+    as_good = worst >= 0.9995 and plan["min_budget"] == dense["min_budget"]
     conclude(
-        all(weights) and worst >= 0.9995 and plan["min_budget"] == dense["min_budget"],
+        all(weights) and as_good and work < 10 * dense_work,
         (
             f"weights {weights}, worst phone {worst:.4%}, and {plan['min_budget']} slots"
-            f" for {dense['min_budget']}"
+            f" for {dense['min_budget']}, with {work / dense_work:.1f} times the instructions"
         ),
     )
 
