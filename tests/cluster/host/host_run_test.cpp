@@ -318,19 +318,20 @@ TEST_F(HostRunTest, NorIsOneThatWaitsInTheKernel) {
   EXPECT_THAT(batches.at(3).outcomes, Each(Not(absent(Absence::kPaused))));
 }
 
-TEST_F(HostRunTest, AMachineFrozenWithItsClockFor500SegmentsSealsThemAllAndResumes) {
-  start(502, 200, 60'000);
+// At the thaw, the last 300 segments have yet to reach their deadlines.
+TEST_F(HostRunTest, AMachineFrozenWithItsClockPast500DeadlinesSealsThemAllAndResumes) {
+  start(802, 200, 60'000);
   set_time(-100ms);
-  air(501);
-  set_time(run.scenario.start_of(501));
-  run_until_time(run.scenario.start_of(502) + 3s);
-  EXPECT_EQ(batches.size(), 502);
+  air(801);
+  set_time(run.scenario.start_of(801));
+  run_until_time(run.scenario.start_of(802) + 3s);
+  EXPECT_EQ(batches.size(), 802);
   finish();
 
-  for (std::uint32_t segment = 0; segment < 500; ++segment) {
+  for (std::uint32_t segment = 0; segment < 800; ++segment) {
     ASSERT_THAT(batches.at(segment).outcomes, Each(absent(Absence::kPaused))) << segment;
   }
-  EXPECT_EQ(batches.at(501).outcomes, run.simulate(501));
+  EXPECT_EQ(batches.at(801).outcomes, run.simulate(801));
 }
 
 TEST_F(HostRunTest, ReceiversThatAreDoneAreKeptWhileOtherHostsMayStillDecode) {
