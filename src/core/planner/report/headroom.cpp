@@ -241,7 +241,7 @@ PromiseCheck promise_check(const Planner& planner) {
   const PlannedRun& run = planner.memory().run();
   if (run.is_steady()) {
     const LayerSizes& sizes = run.classes().front().sizes;
-    return check_of(scenario, Broadcast(scenario.timeline(), planner.memory().allocation(sizes)));
+    return check_of(scenario, Broadcast(scenario.timeline(), planner.memory().allocation(sizes), streams_of(scenario)));
   }
   const auto strata =
       std::make_shared<const PlannedRun>(run.policy(), run.policy().tables->strata());
@@ -254,7 +254,7 @@ PromiseCheck promise_check(const Planner& planner) {
 }
 
 std::vector<Headroom> headroom(const Scenario& scenario, const Allocation& allocation) {
-  const Broadcast broadcast(scenario.timeline(), allocation);
+  const Broadcast broadcast(scenario.timeline(), allocation, streams_of(scenario));
   return headroom_by(scenario, broadcast.slots.size(), check_of(scenario, broadcast));
 }
 
