@@ -59,6 +59,7 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [Fetching runs](fetching-runs.md) | When the cluster may delete a run |
 | [Receivers](receivers.md) | Shared memory, priority and the cost of a process |
 | [Early decoding](early-decoding.md) | When receivers looked at a block that was still on air, before cohorts |
+| [The margin](margin.md) | How much of the deadline a spread may take |
 | [Sizing](run-sizing.md) | How many phones a machine can carry |
 | [Absence](absence.md) | What evidence excuses a phone |
 | [Excuses](excuses.md) | What a pause, a cut or a crash may excuse, and a full disk |

@@ -91,7 +91,7 @@ def test_a_group_that_no_loss_can_save_has_no_headroom(layercast: Program, tmp_p
 
 def test_a_refusal_says_who_needs_what_and_what_would_fit(layercast: Program) -> None:
     plan = layercast.json("plan", TIGHT_CELL)
-    text = layercast("plan", TIGHT_CELL, "--set", "budget=718", status=3).stdout
+    text = layercast("plan", TIGHT_CELL, "--set", "budget=710", status=3).stdout
     assert f"set by {plan['limiting_group']}" in text
     assert f"Without the margin: {plan['min_budget_at_promise']} slots" in text
     for remedy in (f"budget = {plan['min_budget']}", "plan_for = 0.99", "% of its bitrate"):

@@ -288,7 +288,7 @@ def test_offers_fit_with_your_own_packets(layercast: Program, tmp_path: Path, bu
 
 
 def test_a_refusal_offers_the_longest_spread_only_if_that_fits(layercast: Program) -> None:
-    arena = (EXAMPLES / "kestrel-arena.toml", "--set", "budget=970")
+    arena = (EXAMPLES / "kestrel-arena.toml", "--set", "budget=970", "--set", "spread_ms=750")
     assert "spread_ms = 950, which leaves 50 ms" in layercast("plan", *arena, status=3).stdout
     assert layercast.json("plan", *arena, "--set", "spread_ms=950")["feasible"]
     refusal = layercast.json("plan", *arena, "--set", "budget=950", status=3)

@@ -78,7 +78,7 @@ TEST(Planner, ItsArithmeticIsPinned) {
   scenario.coding.scheme = Scheme::kSystematic;
   const Plan plan = plan_of(Planner(scenario));
   EXPECT_EQ(plan.allocation.layers[0].packets, 62);
-  EXPECT_EQ(plan.predicted[0], 0x1.ff2532a95b0e1p-1) << std::hexfloat << plan.predicted[0];
+  EXPECT_EQ(plan.predicted[0], 0x1.ff23778506e59p-1) << std::hexfloat << plan.predicted[0];
 }
 
 TEST(Planner, FasterCodesCostNoBudgetAndAQuarterPercentOfBitrateAtMost) {

@@ -1,12 +1,45 @@
 #include "core/planner/run/usual_spread.h"
 
 #include <algorithm>
+#include <cmath>
+
+#include "core/coding/cost.h"
+#include "core/coding/shuffled_code.h"
 
 namespace layercast::inline planner {
+namespace {
+
+// An allowance, and no measurement: work is counted for a server's core. See journal/margin.md.
+constexpr double kSlowerPhone = 20;
+constexpr double kStepMs = 10;
+
+// Of a phone that loses half of each layer, and has no packet to spare.
+double work_ms(const Problem& problem, const LayerSizes& sizes) {
+  const Scenario& scenario = problem.scenario();
+  double ns = 0;
+  for (std::size_t layer = 0; layer < problem.layers(); ++layer) {
+    const std::uint8_t mode = problem.modes(layer).back();
+    const std::uint32_t sources = problem.source_packets(sizes, layer, mode);
+    const LayerCode code = scenario.coding.scheme == Scheme::kAuto
+                               ? shuffled_code(sources, 2 * sources)
+                               : problem.plain_code(layer);
+    ns += decode_cost({sources, 2 * sources, code}, scenario.packet_bytes_in(mode), sources).ns;
+  }
+  return ns / 1e6;
+}
+
+}  // namespace
 
 std::uint32_t usual_spread_ms(const Problem& problem) {
   const Scenario& scenario = problem.scenario();
-  return std::min(scenario.deadline_ms * 3 / 4, kMaxSpreadSegments * scenario.segment_ms);
+  double dearest_ms = 0;
+  for (const SizeClass& alike : problem.classes()) {
+    dearest_ms = std::max(dearest_ms, work_ms(problem, alike.sizes));
+  }
+  const double margin_ms = std::min(kStepMs * std::ceil(kSlowerPhone * dearest_ms / kStepMs),
+                                    std::ceil(scenario.deadline_ms / 4.0));
+  return std::min(scenario.deadline_ms - static_cast<std::uint32_t>(margin_ms),
+                  longest_spread_ms(scenario.deadline_ms, scenario.segment_ms));
 }
 
 }  // namespace layercast::inline planner

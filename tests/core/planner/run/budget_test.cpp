@@ -30,7 +30,7 @@ class Example : public ::testing::TestWithParam<Reference> {};
 
 TEST_P(Example, NeedsAboutTheReferenceAndKeepsItsPromises) {
   const Reference& reference = GetParam();
-  const Assessment assessment = assess(Planner(example(reference.name)));
+  const Assessment assessment = assess(Planner(example(reference.name, {"spread_ms=750"})));
   EXPECT_TRUE(assessment.feasible);
   EXPECT_LE(*assessment.min_budget, 1.005 * reference.spread);
   EXPECT_GE(*assessment.min_budget, 0.98 * reference.spread);
@@ -46,8 +46,8 @@ TEST_P(Example, NeedsAboutTheReferenceInItsOwnFrameAndForTheGroupAlone) {
   EXPECT_NEAR(*in_own_frame.min_budget_at_promise, reference.at_promise,
               0.02 * reference.at_promise);
   EXPECT_GE(in_own_frame.mean_kbps, 0.995 * reference.best_kbps);
-  EXPECT_NEAR(*min_budget(example(reference.name, {"protect=group"})), reference.for_the_group,
-              0.006 * reference.for_the_group);
+  EXPECT_NEAR(*min_budget(example(reference.name, {"protect=group", "spread_ms=750"})),
+              reference.for_the_group, 0.006 * reference.for_the_group);
 }
 
 INSTANTIATE_TEST_SUITE_P(Budget, Example,
@@ -56,8 +56,8 @@ INSTANTIATE_TEST_SUITE_P(Budget, Example,
                                            Reference{"same-average", 800, 906, 780, 859, 0},
                                            Reference{"long-fades", 1176, 1644, 1086, 1398, 0}));
 
-TEST(Budget, TheLongestSpreadNeedsFewerSlots) {
-  EXPECT_LE(*min_budget(example("kestrel-arena", {"spread_ms=950"})), 970);
+TEST(Budget, TheUsualSpreadNeedsFewerSlotsThanAShorterOne) {
+  EXPECT_LE(*min_budget(example("kestrel-arena")), 968);
 }
 
 TEST(Budget, AShorterSpreadKeepsTheBitrateOfSegmentsOfAllSizes) {
