@@ -86,8 +86,8 @@ void Sweep::plan(bool with_rivals, std::uint32_t threads, const Progress& progre
     Json found = predictions_json(planner, assessment);
     if (with_rivals)
       found["compare"] = rivals_json(planner.scenario(), compare(planner, assessment));
-    settled_[point] = {planner.scenario().spread(), planner.scenario().coding.modes,
-                       planner.hint(), planner.scenario().video.cap};
+    settled_[point] = {planner.scenario().spread(), planner.scenario().coding.modes, planner.hint(),
+                       planner.scenario().video.cap};
     const std::lock_guard lock(mutex);
     findings_["points"][point].update(found);
     progress("Planning points", ++done, grid_.points());

@@ -241,7 +241,8 @@ PromiseCheck promise_check(const Planner& planner) {
   const PlannedRun& run = planner.memory().run();
   if (run.is_steady()) {
     const LayerSizes& sizes = run.classes().front().sizes;
-    return check_of(scenario, Broadcast(scenario.timeline(), planner.memory().allocation(sizes), streams_of(scenario)));
+    return check_of(scenario, Broadcast(scenario.timeline(), planner.memory().allocation(sizes),
+                                        streams_of(scenario)));
   }
   const auto strata =
       std::make_shared<const PlannedRun>(run.policy(), run.policy().tables->strata());
