@@ -119,7 +119,7 @@ bool Problem::lacks_bearers() const {
 
 const Problem& Problem::on_bearers(const std::vector<std::uint8_t>& chosen) const {
   const std::lock_guard lock(mutex_);
-  std::shared_ptr<Restricted>& known = on_bearers_[chosen];
+  std::shared_ptr<Restricted>& known = on_bearers_[{chosen.begin(), chosen.end()}];
   if (!known) {
     Scenario bound = *scenario_;
     bound.coding.modes = chosen;

@@ -114,7 +114,7 @@ class Problem {
   Restriction restriction_;
   mutable std::mutex mutex_;
   mutable std::map<Restriction, std::shared_ptr<Restricted>> restricted_;
-  mutable std::map<std::vector<std::uint8_t>, std::shared_ptr<Restricted>> on_bearers_;
+  mutable std::map<std::vector<std::uint32_t>, std::shared_ptr<Restricted>> on_bearers_;
 };
 
 }  // namespace layercast::inline planner
