@@ -13,7 +13,8 @@ PREFIX ?= /usr/local
 JOBS ?= $(shell nproc)
 
 BUILD := cmake --build build --parallel $(JOBS)
-CTEST := ctest --test-dir build --parallel $(JOBS) --output-on-failure --no-tests=error
+CTEST = ctest --test-dir build --parallel $(JOBS) --output-on-failure --no-tests=error \
+	--output-junit $@.xml --test-output-truncation head
 
 .PHONY: all configure run build-tests test enough-cores test-faults install deb lint clean
 .NOTPARALLEL:

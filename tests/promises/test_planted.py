@@ -21,5 +21,6 @@ from promises.schedules import SCHEDULES
 def test_it_is_caught(name: str) -> None:
     home = Path(tempfile.mkdtemp(prefix="layercast-"))
     result = run(plant(BUGS[name], default_program(), home / name))
-    assert BUGS[name].caught_in(result), result.output
+    if not BUGS[name].caught_in(result):
+        pytest.fail(f"{result.output}\nNo objection was '{BUGS[name].objection}'.", pytrace=False)
     shutil.rmtree(home)
