@@ -301,6 +301,14 @@ SCHEDULES = {
         options=NO_SLACK,
         conditions=DISTANT,
     ),
+    # The head start is 2.3 s. Sent only the lead ahead, every block would be 0.28 s overdue.
+    "head_start_beyond_the_lead": Schedule(
+        5,
+        [],
+        must_not_see=CHANGES + ABSENCES,
+        options=[*NO_SLACK, "--set=segment_ms=2500"],
+        hosts=3,
+    ),
     "silent_towers": Schedule(
         19,
         on(TOWERS, Kind.PAUSE, 0.7, 4.3)

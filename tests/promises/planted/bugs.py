@@ -88,7 +88,7 @@ BUGS = {
         ),
         Bug(
             "head-start-costs-the-lead",
-            "brief_cuts_and_pauses",
+            "head_start_beyond_the_lead",
             Rule.ISOLATION,
             "feed",
             "FeedSchedule.ABlockHasLeftTheWholeLeadBeforeItOpensHoweverShortTheDeadline",
