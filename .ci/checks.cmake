@@ -37,7 +37,7 @@ foreach(build address thread)
   file(REMOVE_RECURSE ${root}/build/${build}/rehearsal)
   check(${build}:rehearsal 6 ${root}/tests/scheduler/sanitized
     build/${build}/layercast run examples/kestrel-arena.toml --phones 40 --segments 5 --hosts 2 --force
-    --set deadline_ms=5000 --out build/${build}/rehearsal)
+    --set deadline_ms=5000 --set spread_ms=1350 --out build/${build}/rehearsal)
 endforeach()
 
 file(GLOB fuzzers RELATIVE ${root}/tests/fuzz ${root}/tests/fuzz/*_fuzzer.cpp)

@@ -89,7 +89,7 @@ def test_the_installed_copy_rehearses_kestrel_arena(home: Path, prefix: Path) ->
     work.mkdir()
     work.chmod(0o777)
     scenario = prefix / "share/layercast/examples/kestrel-arena.toml"
-    options = "--phones 400 --segments 5 --out rehearsal --json".split()
+    options = "--phones 400 --segments 5 --set spread_ms=750 --out rehearsal --json".split()
     program = prefix / "bin/layercast"
     verdict = json.loads(output(*offline_as_nobody(), program, "run", scenario, *options, cwd=work))
     assert verdict["verdict"] == "kept"

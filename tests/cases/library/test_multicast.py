@@ -43,7 +43,7 @@ def test_a_file_of_any_length_is_delivered():
     Path("room.toml").write_text(
         (EXAMPLE / "room.toml")
         .read_text()
-        .replace("budget = 200", "budget = 144\nshed_peaks = true\nsegments = 300")
+        .replace("budget = 200", "budget = 144\nshed_peaks = true\nsegments = 300\nspread_ms = 375")
         .replace("[video]", "[video]\nvariation = 0.2")
     )
     control, case = transfer(200000), transfer(247000)

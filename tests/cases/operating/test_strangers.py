@@ -221,7 +221,8 @@ def test_a_watcher_causes_no_needless_work():
         return answers, time.monotonic() - start
 
     # With short segments, judgements differ unless they are reused.
-    options = ["--phones", 200, "--segments", 7000, *sets(segment_ms=200, budget=400), "--force"]
+    short = sets(segment_ms=200, spread_ms=730, budget=400)
+    options = ["--phones", 200, "--segments", 7000, *short, "--force"]
     run = Run("out", KESTREL, *options).on_air()
     get("/")
     get("/worker.js")
