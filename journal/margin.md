@@ -35,5 +35,5 @@ the shuffled code, though a layer may end up dense. `run` times a real phone, an
 ## A shorter spread that the tables misjudge
 
 On a trace, with 8 source packets and 3 phones, 19 slots carried 4.02 kbit/s at a spread of 650 ms, and 20 slots only 3.56 at 250 ms.
-We tried [certifying the longest spread too](margin-wider-certificate.patch) wherever the shorter one's certificate cost video. 20 slots then carried 4.09, but 21
-only 4.06, and the risk rose from 0.71 to 0.81. It was not kept.
+The longest spread is now certified too wherever the shorter one's certificate costs video: see [S250](bugs/S250-bitrate-falls-on-a-trace.md).
+A first try compared the two after settling both their prices anew, and still lost bitrate at 21 slots.

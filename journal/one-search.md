@@ -92,7 +92,7 @@ The audit's four slowest tests are no cheaper than before: three took 380 to 580
 - **We blamed that sample for 0.75% of the tight cell's bitrate,** in its own frame. The cause was older. With whole packets the
   prices swing, and had stopped on the cautious side: 96, 161 and 194 packets where 95, 160 and 190 do. Prices at
   a tenth, with the limits holding the promises, give 3,722 kbit/s for 3,698. The old search had 3,726. At 760
-  slots we are still 0.4% below it, and did not find out why.
+  slots we were still 0.4% below it, for the cause in [S251](bugs/S251-a-packet-for-an-unused-margin.md).
 - **A headroom that began at the group's own loss** differed in the fourth digit between two groups on one plan.
 
 ## What we did not reach

@@ -17,6 +17,7 @@ CROWD = ("--phones", "1000", "--segments", "24")
 RAIN = """
 segments = 60
 budget = 1100
+spread_ms = 750
 video.layer_kbps = [300, 1000, 2000, 4000]
 group = [
   { name = "near", phones = 1000, target_layer = 4, loss = 0.05, burst_ms = 20 },

@@ -94,6 +94,18 @@ def test_every_budget_from_the_smallest_is_accepted_and_bitrate_does_not_fall(
         best = max(best, point["mean_kbps"])
 
 
+def test_a_later_attempt_does_not_replace_a_richer_plan(layercast: Program, tmp_path: Path) -> None:
+    top = "budget = 18\npromise = 0.999\npacket_bytes = 64\nvideo.layer_packets = [1, 2, 2, 2, 1]"
+    scenario = one_group(tmp_path, top, traced(tmp_path, at_random(20_000, 0.04, 0.6), 20), 3)
+    assert layercast.json("plan", scenario)["mean_kbps"] > 4
+
+
+def test_no_packet_goes_to_a_margin_that_the_certificate_does_not_need(layercast: Program) -> None:
+    plan = layercast.json("plan", EXAMPLES / "tight-cell.toml", "--set", "budget=760", *OWN_FRAME)
+    assert plan["mean_kbps"] > 3312
+    assert all(group["worst_success"] >= 0.995 for group in plan["groups"])
+
+
 def test_a_mild_trace_keeps_a_strict_promise_but_claims_no_low_risk(
     layercast: Program, tmp_path: Path
 ) -> None:

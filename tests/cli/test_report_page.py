@@ -94,6 +94,18 @@ def test_a_plan_for_another_channel_is_blamed(
     bursty = SMALL_CELL + "burst_ms = 150\n"
     reader.simulated(bursty, "--assume-independent", status=1)
     assert "than the planner was told" in browser.text(".finding")
+    (advised,) = map(int, re.findall(r"from 90 to (\d+) slots", browser.text(".finding")))
+    plan = ("plan", reader.directory / "scenario.toml", "--set")
+    # So short a run needs more than the smallest budget for a risk of 1%.
+    enough, fewer = (layercast.json(*plan, f"budget={advised * part:.0f}") for part in (1, 0.85))
+    assert enough["risk"] <= 0.01 < fewer["risk"]
+
+
+def test_a_long_run_on_another_channel_is_advised_the_smallest_budget(
+    layercast: Program, reader: Reader, browser: Browser
+) -> None:
+    bursty = SMALL_CELL.replace("segments = 6", "segments = 120") + "burst_ms = 150\n"
+    reader.simulated(bursty, "--assume-independent", status=1)
     needed = layercast.json("plan", reader.directory / "scenario.toml", status=3)["min_budget"]
     assert f"from 90 to {needed} slots" in browser.text(".finding")
 

@@ -102,7 +102,8 @@ class Adviser {
     // The run may have followed an earlier advice, and then needs no other.
     std::vector<Scenario> candidates;
     if (!was_.coding.packets.empty()) candidates.push_back(was_);
-    for (const double factor : {1.0, 1.02, 1.05, 1.1, 1.25, 1.5, 2.0})
+    for (const double factor :
+         {1.0, 1.02, 1.05, 1.1, 1.17, 1.25, 1.33, 1.41, 1.5, 1.6, 1.7, 1.8, 1.9, 2.0})
       candidates.push_back(enlarged(*smallest, factor));
     std::map<std::size_t, std::optional<AdvisedRun>> tried;
     for (const double risk : {kAdvisedRisk, 1.0}) {

@@ -203,6 +203,19 @@ bool keeps(CertifiedRun& tried, const Claims& some, Effort effort, std::vector<F
   return std::ranges::equal(findings, some, std::less_equal(), &Finding::bound, &Claim::allowed);
 }
 
+// A certificate holds a promise to what it allows, and a low risk may aim below that.
+bool reaches_aims(const CertifiedRun& kept) {
+  const Policy& policy = kept.policy();
+  return std::ranges::equal(
+      policy.tables->binding_promises(), policy.terms, std::less_equal(),
+      [&](std::uint32_t promise) { return kept.findings[promise].estimate; }, &Terms::aim);
+}
+
+// The later one was to turn slack into bitrate, but a miss on the way may have cost it more.
+const CertifiedRun& better_of(const CertifiedRun& first, const CertifiedRun& later) {
+  return reaches_aims(first) && first.run->missed() < later.run->missed() ? first : later;
+}
+
 struct Tried {
   std::optional<CertifiedRun> kept;
   bool is_worth_another = true;
@@ -235,8 +248,9 @@ std::optional<CertifiedRun> certified(Policy policy, Effort effort, bool as_it_i
     if (!is_first && !kept && luck > 1) ++policy.dither;
     const std::size_t binding = policy.terms.size();
     Tried tried = attempt(policy, effort);
-    if (tried.kept && (std::exchange(kept, tried.kept) || as_it_is)) break;
-    if (!tried.is_worth_another) break;
+    if (tried.kept && kept) return better_of(*kept, *tried.kept);
+    if (tried.kept) kept = tried.kept;
+    if ((kept && as_it_is) || !tried.is_worth_another) break;
     if (policy.terms.size() == binding) --attempts;
   }
   return kept;
@@ -244,6 +258,17 @@ std::optional<CertifiedRun> certified(Policy policy, Effort effort, bool as_it_i
 
 std::optional<CertifiedRun> certified_once(Policy policy) {
   return attempt(policy, Effort::kUsual).kept;
+}
+
+CertifiedRun at_the_limit(const CertifiedRun& found) {
+  constexpr double kRoom = 1.015;
+  constexpr double kWorthALook = 0.001;
+  Policy bolder = found.policy();
+  for (Terms& terms : bolder.terms) terms.correction /= kRoom;
+  const Forecast forecast = settle_prices(bolder);
+  if (forecast.ratio > 1 || forecast.missed > found.run->missed() - kWorthALook) return found;
+  const std::optional<CertifiedRun> richer = certified_once(bolder);
+  return richer && reaches_aims(*richer) ? *richer : found;
 }
 
 std::optional<CertifiedRun> certified_within(const Policy& policy,

@@ -26,6 +26,10 @@ std::optional<CertifiedRun> certified(Policy policy, Effort effort, bool as_it_i
 // One attempt, at the prices given.
 std::optional<CertifiedRun> certified_once(Policy policy);
 
+// The tables leave room for a certificate's margin, which a closer look may not need. Where one
+// packet is worth much of the bitrate, the plan just past their limit gets that look.
+CertifiedRun at_the_limit(const CertifiedRun& found);
+
 // For a policy that aimed at something else: each group may fail this often over the run.
 std::optional<CertifiedRun> certified_within(const Policy& policy, std::span<const double> allowed);
 

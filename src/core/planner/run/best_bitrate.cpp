@@ -70,9 +70,32 @@ CertifiedRun without_more_shedding(const CertifiedRun& found, std::uint32_t smal
 // The tables were corrected for other plans. Where a certificate takes long, a small sample
 // corrects them first.
 std::optional<CertifiedRun> certified_for_bitrate(Policy policy) {
-  if (policy.has_one_plan()) return certified(policy, Effort::kUsual);
+  if (policy.has_one_plan()) {
+    const std::optional<CertifiedRun> found = certified(policy, Effort::kUsual);
+    return found ? std::optional(at_the_limit(*found)) : std::nullopt;
+  }
   settle_prices(policy);
   return certified(calibrated(policy), Effort::kUsual);
+}
+
+// By more than a shorter spread may cost. Their prices must be settled.
+bool carries_more(const Policy& one, const Policy& other) {
+  const auto carried = [](const Policy& policy) {
+    return 1 - PlannedRun(policy, policy.strata()).missed();
+  };
+  return (1 - kMeasuredTolerance) * carried(one) > carried(other);
+}
+
+// The tables chose the shortest spread, but its certificate may ask for packets that they did not.
+std::optional<CertifiedRun> certified_at_either(const Policy& shortest, Policy widest) {
+  std::optional<CertifiedRun> found = certified_for_bitrate(shortest);
+  if (shortest.tables == widest.tables) return found;
+  if (found) {
+    settle_prices(widest);
+    if (!carries_more(widest, found->policy())) return found;
+  }
+  const std::optional<CertifiedRun> wider = certified_for_bitrate(widest);
+  return !found || (wider && carries_more(wider->policy(), found->policy())) ? wider : found;
 }
 
 // The tables know no trace's worst offset, and an attempt mends only what it saw fail. With ever
@@ -139,8 +162,7 @@ std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest,
   }
 
   // Each gives up more, down to what the smallest budget was certified with.
-  std::optional<CertifiedRun> found = certified_for_bitrate(shortest);
-  if (!found && shortest.tables != widest.tables) found = certified_for_bitrate(widest);
+  std::optional<CertifiedRun> found = certified_at_either(shortest, widest);
   const bool aims_higher =
       guarded.guard < lean.guard ||
       !std::ranges::equal(widest.terms, lean.terms, {}, &Terms::aim, &Terms::aim);
