@@ -15,6 +15,13 @@ add_executable(rival_simulation promises/rival_simulation.cpp)
 set_target_properties(rival_simulation PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 target_link_libraries(rival_simulation PRIVATE layercast::simulation fmt::fmt)
 
+pkg_check_modules(aom QUIET IMPORTED_TARGET aom)
+if(aom_FOUND)
+  add_executable(scalable_av1 cli/scalable_av1.cpp)
+  set_target_properties(scalable_av1 PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+  target_link_libraries(scalable_av1 PRIVATE PkgConfig::aom)
+endif()
+
 # tests/install builds this example as users do. Here it is declared for clang-tidy.
 file(GLOB example CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/examples/multicast/*.cpp)
 add_library(multicast_example OBJECT EXCLUDE_FROM_ALL ${example})

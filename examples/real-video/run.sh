@@ -12,12 +12,13 @@ mkdir -p "$out"
 input=(-f lavfi -i mandelbrot=size=1280x720:rate=25)
 if [[ $# -gt 0 ]]; then input=(-i "$1"); fi
 
-# Writes $1.mp4 at the size $2 and the bitrate $3, with a key frame every second.
+# Writes $1.mp4 at the size $2 and the bitrate $3, with a key frame every second. One thread
+# gives the same bytes each time.
 encode() {
   ffmpeg -nostdin -loglevel error "${input[@]}" -t "${CLIP_SECONDS:-10}" -an \
     -vf "fps=25,scale=$2:force_original_aspect_ratio=decrease,pad=$2:-1:-1,format=yuv420p" \
     -c:v libx264 -preset veryfast -b:v "$3" -maxrate "$3" -bufsize "$3" -g 25 -sc_threshold 0 \
-    "file:$out/$1.mp4"
+    -threads 1 "file:$out/$1.mp4"
 }
 encode low 320:180 300k
 encode middle 640:360 900k

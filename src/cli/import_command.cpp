@@ -45,7 +45,7 @@ class ImportCommand : public Command {
                                     {"budget", written.budget}}));
     } else {
       print_table(rows);
-      fmt::print("\n{} sends these {} to a made-up crowd, in {} each.\n", file,
+      fmt::print("\n{} sends {} to a made-up crowd, with a budget of {}.\n", file,
                  counted(written.segments, "segment"), counted(written.budget, "slot"));
     }
     return ExitStatus::kSuccess;

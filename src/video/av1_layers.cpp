@@ -110,4 +110,6 @@ Bytes join_av1_layers(std::span<const Bytes> layers) {
   return stream;
 }
 
+std::size_t count_av1_frames(ByteView stream) { return temporal_units(stream).size(); }
+
 }  // namespace layercast::inline real_video

@@ -23,4 +23,7 @@ std::vector<Bytes> split_av1_layers(ByteView stream, std::size_t fewest = 1);
 // Takes the base and any number of the next layers. Throws BadInput unless they belong together.
 Bytes join_av1_layers(std::span<const Bytes> layers);
 
+// The pictures that a stream or a layer shows.
+std::size_t count_av1_frames(ByteView stream);
+
 }  // namespace layercast::inline real_video

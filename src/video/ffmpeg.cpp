@@ -20,7 +20,8 @@ Path find_tool(const std::string& name) {
   }
 }
 
-void run_tool(const std::string& name, const Path& file, Launch launch) {
+// Returns the errors that it got over.
+std::string run_tool(const std::string& name, const Path& file, Launch launch) {
   const MemoryFile log;
   launch.program = find_tool(name);
   launch.log = log.path();
@@ -28,22 +29,44 @@ void run_tool(const std::string& name, const Path& file, Launch launch) {
                           {"-loglevel", "repeat+error", "-protocol_whitelist", "file"});
   const Ending ending = Child(launch).wait();
   if (ending.signal != 0) throw MachineFailure(name + " " + ending.describe());
-  if (ending.exit_status == 0) return;
+  if (ending.exit_status == 0) return read_file(log.path());
   const std::string words =
       fmt::format("{} failed on {}: {}", name, file.string(), last_line(log.path()));
   if (read_file(log.path()).find("No space left") != std::string::npos) throw MachineFailure(words);
   throw BadInput(words);
 }
 
+// With a variable rate, the one that all frames' times fit may be that of the container's clock.
+double frame_rate_of(const nlohmann::json& stream) {
+  constexpr double kHighest = 240;
+  constexpr double kUsual = 30;
+  for (const char* key : {"r_frame_rate", "avg_frame_rate"}) {
+    const std::string ratio = stream.value(key, "");
+    const std::size_t slash = ratio.find('/');
+    const double frames = to_number<double>(ratio.substr(0, slash)).value_or(0);
+    const double seconds = to_number<double>(ratio.substr(slash + 1)).value_or(0);
+    if (frames > 0 && frames <= kHighest * seconds) return frames / seconds;
+  }
+  return kUsual;
+}
+
 }  // namespace
 
 VideoTrack probe_video(const Path& file) {
   const MemoryFile answer;
-  run_tool("ffprobe", file,
-           {.arguments = {"-select_streams", "V:0", "-show_entries",
-                          "stream=codec_name,width,height:packet=pts_time,size,flags", "-of",
-                          "json=compact=1", "-o", ffmpeg_url(answer.path()), ffmpeg_url(file)},
-            .shared = {answer.descriptor()}});
+  constexpr const char* kEntries =
+      "stream=codec_name,width,height,r_frame_rate,avg_frame_rate:stream_side_data=rotation:"
+      "packet=pts_time,size,flags";
+  const std::string errors =
+      run_tool("ffprobe", file,
+               {.arguments = {"-select_streams", "V:0", "-show_entries", kEntries, "-of",
+                              "json=compact=1", "-o", ffmpeg_url(answer.path()), ffmpeg_url(file)},
+                .shared = {answer.descriptor()}});
+  // As the readers of MP4 and of Matroska say it.
+  for (const char* words : {"partial file", "ended prematurely"}) {
+    if (errors.find(words) != std::string::npos)
+      throw BadInput(file.string() + " is cut short: it ends inside its video");
+  }
   nlohmann::json found = nlohmann::json::parse(read_file(answer.path()));
   if (found["streams"].empty() || found["packets"].empty()) {
     throw BadInput(file.string() + " holds no video");
@@ -52,7 +75,10 @@ VideoTrack probe_video(const Path& file) {
   VideoTrack track{.file = file,
                    .codec = stream.value("codec_name", "unknown"),
                    .width = stream.value("width", 0U),
-                   .height = stream.value("height", 0U)};
+                   .height = stream.value("height", 0U),
+                   .frames_per_s = frame_rate_of(stream)};
+  for (const nlohmann::json& more : stream.value("side_data_list", nlohmann::json::array()))
+    track.degrees = more.value("rotation", track.degrees);
   for (const nlohmann::json& packet : found["packets"]) {
     track.bytes += to_number<std::uint64_t>(packet.value("size", "")).value_or(0);
     track.frames.push_back({.time_s = to_number<double>(packet.value("pts_time", "")),
@@ -67,5 +93,11 @@ void run_ffmpeg(const Path& file, std::vector<std::string> arguments) {
 }
 
 std::string ffmpeg_url(const Path& file) { return "file:" + file.string(); }
+
+std::string in_single_quotes(const std::string& word) {
+  std::string text = "'";
+  for (const char letter : word) text += letter == '\'' ? "'\\''" : std::string(1, letter);
+  return text + "'";
+}
 
 }  // namespace layercast::inline real_video

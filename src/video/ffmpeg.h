@@ -23,6 +23,10 @@ struct VideoTrack {
   std::uint32_t width = 0;
   std::uint32_t height = 0;
   std::uint64_t bytes = 0;
+  // A steady rate at which it can be shown.
+  double frames_per_s = 0;
+  // By which a player turns the picture, as for a phone that was held upright.
+  int degrees = 0;
   // In the order of decoding. There is at least one.
   std::vector<CodedFrame> frames;
 };
@@ -34,5 +38,7 @@ void run_ffmpeg(const Path& file, std::vector<std::string> arguments);
 
 // A name that FFmpeg cannot take for an option or a protocol.
 std::string ffmpeg_url(const Path& file);
+// As one word of a shell, or of FFmpeg's lists of files.
+std::string in_single_quotes(const std::string& word);
 
 }  // namespace layercast::inline real_video

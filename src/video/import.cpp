@@ -21,8 +21,8 @@ Path piece_in(const Path& folder, const auto& segment, const auto& layer, std::s
 }
 
 // Into the files of that layer, counted from 1.
-void cut_track(const VideoTrack& track, std::vector<std::size_t> starts, const Path& folder,
-               std::size_t layer, std::string_view suffix) {
+void cut_track(const VideoTrack& track, SegmentStarts starts, const Path& folder, std::size_t layer,
+               std::string_view suffix) {
   // Linux allows an argument 128 KiB.
   constexpr std::size_t kLongestArgument = 130'000;
   starts.erase(starts.begin());
@@ -38,8 +38,7 @@ void cut_track(const VideoTrack& track, std::vector<std::size_t> starts, const P
   // The same input then gives the same bytes, and no segment repeats the file's tags.
   words.insert(words.end(), {"-map_metadata", "-1", "-map_chapters", "-1", "-fflags", "+bitexact"});
   words.insert(words.end(), {"-f", "segment", "-segment_frames", ends, "-reset_timestamps", "1"});
-  words.insert(words.end(), {"-segment_format", suffix == kAv1LayerSuffix ? "obu" : "matroska",
-                             ffmpeg_url(piece_in(escaped, "%d", layer, suffix))});
+  words.push_back(ffmpeg_url(piece_in(escaped, "%d", layer, suffix)));
   run_ffmpeg(track.file, words);
   if (!std::filesystem::exists(piece_in(folder, starts.size() - 1, layer, suffix))) {
     throw BadInput(track.file.string() + " is damaged: ffmpeg found fewer frames than it lists");
@@ -70,30 +69,21 @@ std::string sizes_csv(const Video& video) {
   return text + "\n";
 }
 
-using StartsByTrack = std::vector<std::vector<std::size_t>>;
-
-StartsByTrack starts_of(const std::vector<VideoTrack>& tracks, std::uint32_t segment_ms) {
-  StartsByTrack starts;
-  for (const VideoTrack& track : tracks) {
-    starts.push_back(segment_starts(track, segment_ms));
-    if (starts.back().size() == starts.front().size()) continue;
-    throw BadInput(fmt::format("{} has {} and {} has {}, but renditions must be equally long",
-                               tracks.front().file.string(),
-                               counted(starts.front().size(), "segment"), track.file.string(),
-                               with_commas(starts.back().size())));
-  }
-  return starts;
+// Matroska is leaner than MP4, but FFmpeg 5 does not store in it how to turn the picture.
+std::string_view suffix_for(const std::vector<VideoTrack>& tracks) {
+  if (tracks.size() == 1 && tracks.front().codec == "av1") return kAv1LayerSuffix;
+  return std::ranges::any_of(tracks, &VideoTrack::degrees) ? ".mp4" : ".mkv";
 }
 
-Scenario write_import(const std::vector<VideoTrack>& tracks, const StartsByTrack& starts,
-                      std::uint32_t segment_ms, const Path& out) {
-  const bool has_layers = tracks.size() == 1 && tracks.front().codec == "av1";
-  const std::string_view suffix = has_layers ? kAv1LayerSuffix : ".mkv";
+Scenario write_import(const std::vector<VideoTrack>& tracks,
+                      const std::vector<SegmentStarts>& starts, std::uint32_t segment_ms,
+                      const Path& out) {
+  const std::string_view suffix = suffix_for(tracks);
   const Path folder = out / "files";
   make_directory(folder);
   for (std::size_t index = 0; index < tracks.size(); ++index)
     cut_track(tracks[index], starts[index], folder, index + 1, suffix);
-  if (has_layers) split_pieces(folder, starts.front().size());
+  if (suffix == kAv1LayerSuffix) split_pieces(folder, starts.front().size());
   sync_file_system(folder);
 
   Scenario written = write_starter_scenario(
@@ -118,7 +108,7 @@ ImportedVideo import_video(const std::vector<Path>& inputs, std::uint32_t segmen
   std::vector<VideoTrack> tracks(inputs.size());
   std::ranges::transform(inputs, tracks.begin(), probe_video);
   std::ranges::stable_sort(tracks, {}, &VideoTrack::bytes);
-  const StartsByTrack starts = starts_of(tracks, segment_ms);
+  const std::vector<SegmentStarts> starts = segment_starts(tracks, segment_ms);
 
   const Descriptor lock = lock_directory(out);
   if (!lock) throw BadInput("another command is writing to " + out.string());

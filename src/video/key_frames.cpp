@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <utility>
 
 #include "core/scenario/limits.h"
 
@@ -13,12 +14,15 @@ namespace {
 
 // WebM rounds times to milliseconds.
 constexpr double kRoundingS = 0.0015;
-// At 29.97 frames a second, a GOP of 30 is longer than a second by this share.
-constexpr double kNtscExcess = 0.001;
+// The share by which a GOP that counts frames may run off the clock, and so falsify the bitrates.
+// At 29.97 frames a second it is 0.001, and a phone's camera is less exact.
+constexpr double kMostDrift = 0.005;
 
 struct EntryPoint {
   std::size_t frame = 0;
   double time_s = 0;
+  // How long the frame before it is shown, and at least the mean. No cut can be more exact.
+  double gap_s = 0;
 };
 
 // Times count from the first frame that is shown.
@@ -27,93 +31,197 @@ struct TrackTimes {
   std::vector<EntryPoint> entries;
   double last_s = 0;
   double frame_s = 0;
+
+  double length_s() const { return last_s + frame_s; }
 };
 
 TrackTimes times_of(const VideoTrack& track) {
-  TrackTimes times;
+  std::vector<double> shown;
+  for (const CodedFrame& frame : track.frames) {
+    if (!frame.time_s) return {};
+    shown.push_back(*frame.time_s);
+  }
+  std::vector<double> sorted = shown;
+  std::ranges::sort(sorted);
+  TrackTimes times{.last_s = sorted.back() - sorted.front()};
+  times.frame_s = times.last_s / std::max(static_cast<double>(shown.size()) - 1, 1.0);
   double earliest = std::numeric_limits<double>::infinity();
-  double latest = -earliest;
-  for (std::size_t index = track.frames.size(); index-- > 0;) {
-    const CodedFrame& frame = track.frames[index];
-    if (!frame.time_s) {
-      throw BadInput(track.file.string() +
-                     " does not say when its frames are shown; put it in an MP4 or WebM file");
+  for (std::size_t index = shown.size(); index-- > 0;) {
+    if (track.frames[index].is_key && shown[index] <= earliest) {
+      const double gap_s = index > 0 ? sorted[index] - sorted[index - 1] : 0;
+      times.entries.push_back(
+          {index, shown[index] - sorted.front(), std::max(gap_s, times.frame_s)});
     }
-    if (frame.is_key && *frame.time_s <= earliest) times.entries.push_back({index, *frame.time_s});
-    earliest = std::min(earliest, *frame.time_s);
-    latest = std::max(latest, *frame.time_s);
+    earliest = std::min(earliest, shown[index]);
   }
   std::ranges::reverse(times.entries);
-  for (EntryPoint& entry : times.entries) entry.time_s -= earliest;
-  times.last_s = latest - earliest;
-  times.frame_s = times.last_s / std::max(static_cast<double>(track.frames.size()) - 1, 1.0);
   return times;
 }
 
 struct SegmentCuts {
-  std::vector<std::size_t> starts;
+  std::vector<EntryPoint> starts;
   // Otherwise the next segment has no entry point.
   bool are_all = false;
 };
 
-// A segment begins with the first frame of its time, or else one segment after the one before.
+// One frame, but less than a segment.
+double slack_between(const EntryPoint& one, const EntryPoint& other, double segment_s) {
+  return std::min(std::max(one.gap_s, other.gap_s) + kRoundingS, segment_s - kRoundingS);
+}
+
+// Each segment is as long as it should be, to a frame. Of several such cuts this takes the first
+// that is not early by the clock.
 SegmentCuts cuts_of(const TrackTimes& times, double segment_s) {
   if (times.entries.empty() || times.entries.front().frame != 0) return {};
-  SegmentCuts cuts{.starts = {0}};
-  double previous_s = 0;
-  for (const EntryPoint& entry : times.entries) {
-    const double late_s = entry.time_s - static_cast<double>(cuts.starts.size()) * segment_s;
-    const double excess_s = entry.time_s - previous_s - segment_s;
-    if (entry.frame == 0 || late_s < -kRoundingS || excess_s < -times.frame_s - kRoundingS)
-      continue;
-    if (late_s >= times.frame_s + kRoundingS &&
-        std::abs(excess_s) > kNtscExcess * segment_s + kRoundingS) {
-      continue;
+  SegmentCuts cuts;
+  for (auto next = times.entries.begin(); next != times.entries.end();) {
+    const EntryPoint start = cuts.starts.emplace_back(*next);
+    const double due_s = static_cast<double>(cuts.starts.size()) * segment_s;
+    auto entry = std::exchange(next, times.entries.end());
+    while (++entry != times.entries.end() && entry->time_s < start.time_s + 2 * segment_s) {
+      const double slack_s = slack_between(start, *entry, segment_s);
+      if (std::abs(entry->time_s - start.time_s - segment_s) > slack_s ||
+          std::abs(entry->time_s - due_s) > slack_s + kMostDrift * due_s) {
+        continue;
+      }
+      next = entry;
+      if (entry->time_s >= due_s - kRoundingS) break;
     }
-    cuts.starts.push_back(entry.frame);
-    previous_s = entry.time_s;
   }
-  cuts.are_all = times.last_s < previous_s + segment_s + times.frame_s / 2;
+  cuts.are_all = times.last_s < cuts.starts.back().time_s + segment_s + times.frame_s / 2;
   return cuts;
 }
 
-std::string for_a_shell(const std::string& word) {
-  std::string text = "'";
-  for (const char letter : word) text += letter == '\'' ? "'\\''" : std::string(1, letter);
-  return text + "'";
+// How the tracks are cut at one length of segment.
+class Cutting {
+ public:
+  Cutting(std::span<const VideoTrack> tracks, std::span<const TrackTimes> times, double segment_s)
+      : tracks_(tracks), segment_s_(segment_s) {
+    for (const TrackTimes& its : times) cuts_.push_back(cuts_of(its, segment_s));
+  }
+
+  // Empty if they fit.
+  std::string fault() const {
+    for (std::size_t track = 0; track < cuts_.size(); ++track) {
+      if (cuts_[track].are_all) continue;
+      const std::string file = tracks_[track].file.string();
+      if (std::ranges::any_of(tracks_[track].frames, [](const auto& one) { return !one.time_s; }))
+        return file + " does not say when its frames are shown.";
+      const std::size_t segment = cuts_[track].starts.size();
+      return fmt::format("{} has no key frame of a closed GOP at {:g} s, where segment {} begins.",
+                         file, static_cast<double>(segment) * segment_s_, segment);
+    }
+    for (std::size_t segment = 0; segment < segments(); ++segment) {
+      const EntryPoint& first = cuts_.front().starts[segment];
+      for (std::size_t track = 1; track < cuts_.size(); ++track) {
+        const EntryPoint& its = cuts_[track].starts[segment];
+        if (std::abs(its.time_s - first.time_s) <= slack_between(first, its, segment_s_)) continue;
+        return fmt::format("segment {} would begin at {:g} s in {}, but at {:g} s in {}.", segment,
+                           first.time_s, tracks_.front().file.string(), its.time_s,
+                           tracks_[track].file.string());
+      }
+    }
+    return "";
+  }
+
+  // Then it goes with a track that is mended.
+  bool follows_the_clock(std::size_t track) const {
+    double segment = 0;
+    for (const EntryPoint& start : cuts_[track].starts) {
+      const double late_s = start.time_s - segment++ * segment_s_;
+      if (late_s < -kRoundingS || late_s > start.gap_s) return false;
+    }
+    return cuts_[track].are_all;
+  }
+
+  // The few frames that a track has beyond the others' last segment stay in that one.
+  SegmentStarts starts(std::size_t track) const {
+    SegmentStarts frames(segments());
+    std::ranges::transform(std::span(cuts_[track].starts).first(frames.size()), frames.begin(),
+                           &EntryPoint::frame);
+    return frames;
+  }
+
+ private:
+  std::size_t segments() const {
+    std::size_t fewest = cuts_.front().starts.size();
+    for (const SegmentCuts& its : cuts_) fewest = std::min(fewest, its.starts.size());
+    return fewest;
+  }
+
+  std::span<const VideoTrack> tracks_;
+  double segment_s_;
+  std::vector<SegmentCuts> cuts_;
+};
+
+// Encoders differ by some frames at the end, above all at other frame rates.
+void check_lengths(std::span<const VideoTrack> tracks, std::span<const TrackTimes> times,
+                   double segment_s) {
+  const auto [shortest, longest] = std::ranges::minmax_element(times, {}, &TrackTimes::length_s);
+  if (shortest->entries.empty() || longest->last_s < shortest->length_s() + segment_s / 4) return;
+  throw BadInput(
+      fmt::format("{} lasts {:g} s and {} lasts {:g} s, but renditions must be equally long",
+                  tracks[shortest - times.begin()].file.string(), shortest->length_s(),
+                  tracks[longest - times.begin()].file.string(), longest->length_s()));
 }
 
-std::string remedies(const VideoTrack& track, const TrackTimes& times, double segment_s) {
-  std::string text;
-  if (times.entries.size() > 1) {
-    const double own_ms = std::round(1000 * times.entries[1].time_s);
-    if (own_ms >= 1 && own_ms <= kMaxSegmentMs && cuts_of(times, own_ms / 1000).are_all)
-      text = fmt::format("Its key frames would fit --segment-ms {:.0f}. ", own_ms);
+// The lengths to try are the first track's first few GOPs, and a round one before an exact one.
+std::string other_length_text(std::span<const VideoTrack> tracks,
+                              std::span<const TrackTimes> times) {
+  constexpr std::size_t kMostGops = 8;
+  const std::vector<EntryPoint>& entries = times.front().entries;
+  for (std::size_t gops = 1; gops < entries.size() && gops <= kMostGops; ++gops) {
+    for (const double step_ms : {100, 1}) {
+      const double ms = step_ms * std::round(1000 * entries[gops].time_s / step_ms);
+      const bool is_near = std::abs(ms - 1000 * entries[gops].time_s) <= kMostDrift * ms;
+      if (is_near && ms >= 1 && ms <= kMaxSegmentMs &&
+          Cutting(tracks, times, ms / 1000).fault().empty()) {
+        return fmt::format(" The key frames would fit --segment-ms {:.0f}.", ms);
+      }
+    }
   }
-  if (track.codec == "av1") text += "Spatial layers need their own encoder to move key frames. ";
-  const double kbps =
-      8e-3 * static_cast<double>(track.bytes) / std::max(times.last_s + times.frame_s, segment_s);
+  return "";
+}
+
+// A steady frame rate gives each segment a frame to begin with, and H.264 needs even sides.
+std::string mending_command(const VideoTrack& track, const TrackTimes& times, double segment_s) {
+  const double length_s = times.entries.empty()
+                              ? static_cast<double>(track.frames.size()) / track.frames_per_s
+                              : times.length_s();
+  const double kbps = 8e-3 * static_cast<double>(track.bytes) / std::max(length_s, segment_s);
   const Path file = std::filesystem::absolute(track.file);
-  const Path mended = file.parent_path() / (file.stem().string() + "-keyed.mp4");
-  return text + fmt::format(
-                    "This encodes it again with key frames that fit:\n"
-                    "ffmpeg -i {} -an -c:v libx264 -b:v {:.0f}k -forced-idr 1 "
-                    "-force_key_frames 'expr:gte(t+0.0001,n_forced*{})' {}",
-                    for_a_shell(file.string()), std::ceil(kbps), segment_s,
-                    for_a_shell(mended.string()));
+  const Path name = file.extension() == ".mp4" ? file.stem() : file.filename();
+  return fmt::format(
+      "ffmpeg -i {} -map 0:V:0 -vf 'setpts=PTS-STARTPTS,fps={:.9g},pad=ceil(iw/2)*2:ceil(ih/2)*2' "
+      "-c:v libx264 -b:v {:.0f}k -forced-idr 1 -force_key_frames 'expr:gte(t+0.0001,n_forced*{})' "
+      "{}",
+      in_single_quotes(file), std::max(track.frames_per_s, 1 / segment_s), std::ceil(kbps),
+      segment_s, in_single_quotes(file.parent_path() / (name.string() + "-keyed.mp4")));
 }
 
 }  // namespace
 
-std::vector<std::size_t> segment_starts(const VideoTrack& track, std::uint32_t segment_ms) {
+std::vector<SegmentStarts> segment_starts(std::span<const VideoTrack> tracks,
+                                          std::uint32_t segment_ms) {
   const double segment_s = segment_ms / 1000.0;
-  const TrackTimes times = times_of(track);
-  const SegmentCuts cuts = cuts_of(times, segment_s);
-  if (cuts.are_all) return cuts.starts;
-  throw BadInput(
-      fmt::format("{} has no key frame of a closed GOP at {:g} s, where segment {} begins. {}",
-                  track.file.string(), static_cast<double>(cuts.starts.size()) * segment_s,
-                  cuts.starts.size(), remedies(track, times, segment_s)));
+  std::vector<TrackTimes> times(tracks.size());
+  std::ranges::transform(tracks, times.begin(), times_of);
+  check_lengths(tracks, times, segment_s);
+  const Cutting cutting(tracks, times, segment_s);
+  if (std::string text = cutting.fault(); !text.empty()) {
+    text += other_length_text(tracks, times);
+    if (tracks.size() == 1 && tracks.front().codec == "av1")
+      text += " Only their own encoder can move the key frames of spatial layers and keep them.";
+    text += " Encode again with key frames that fit, and import that:";
+    for (std::size_t track = 0; track < tracks.size(); ++track) {
+      if (!cutting.follows_the_clock(track))
+        text += fmt::format("\n{}", mending_command(tracks[track], times[track], segment_s));
+    }
+    throw BadInput(text);
+  }
+  std::vector<SegmentStarts> starts;
+  while (starts.size() < tracks.size()) starts.push_back(cutting.starts(starts.size()));
+  return starts;
 }
 
 }  // namespace layercast::inline real_video

@@ -1,15 +1,20 @@
-// Where a video can be cut, so that each segment plays without any other.
+// Where videos can be cut, so that each segment plays without any other.
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "video/ffmpeg.h"
 
 namespace layercast::inline real_video {
 
-// The index of each segment's first frame. The last segment may be short. Throws BadInput, with a
-// command that mends the file, unless a key frame of a closed GOP begins each segment.
-std::vector<std::size_t> segment_starts(const VideoTrack& track, std::uint32_t segment_ms);
+// The index of each segment's first frame. The last segment may be short.
+using SegmentStarts = std::vector<std::size_t>;
+
+// For each track, at the same times. Throws BadInput, with commands that mend the files, unless a
+// key frame of a closed GOP begins each segment of each.
+std::vector<SegmentStarts> segment_starts(std::span<const VideoTrack> tracks,
+                                          std::uint32_t segment_ms);
 
 }  // namespace layercast::inline real_video

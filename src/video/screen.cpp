@@ -39,53 +39,64 @@ class ScreenRecorder {
       : folder_(file),
         is_raw_(has_av1_layers(scenario.video)),
         input_(folder_.file(is_raw_ ? "segment.obu" : "segment")),
-        segment_s_(scenario.segment_ms / 1000.0) {
+        segment_ms_(scenario.segment_ms) {
     const std::vector<Bytes> layers = read_layers(scenario, 0);
     write_file(input_, as_text(is_raw_ ? join_av1_layers(layers) : layers.back()));
-    const VideoTrack best = probe_video(input_);
+    VideoTrack best = probe_video(input_);
+    if (best.degrees % 180 != 0) std::swap(best.width, best.height);
     // 4:2:0 needs even sides.
     size_ = fmt::format("{}x{}", round_up(best.width, 2), round_up(best.height, 2));
-    rate_ = fmt::format("{}/{}", 1000 * best.frames.size(), scenario.segment_ms);
+    frames_ = best.frames.size();
   }
 
-  void add(ByteView stream) {
+  // OBUs have no times, so their frames are spread evenly. The last segment may be short or long.
+  void add(ByteView stream, bool is_last) {
     write_file(input_, as_text(stream));
-    std::vector<std::string> input;
-    if (is_raw_) input = {"-f", "obu", "-framerate", rate_};
-    input.emplace_back("-i");
-    input.push_back(ffmpeg_url(input_));
-    encode(std::move(input));
+    std::vector<std::string> words;
+    if (is_raw_) {
+      const std::size_t frames = count_av1_frames(stream);
+      frames_ = is_last ? std::max(frames_, frames) : frames;
+      words = {"-f", "obu", "-framerate", rate()};
+    }
+    words.insert(words.end(), {"-i", ffmpeg_url(input_)});
+    encode(std::move(words), is_last ? "" : fmt::format("trim=end={}ms,", segment_ms_));
   }
 
   void add_black() {
-    encode({"-f", "lavfi", "-i", fmt::format("color=black:r={}:d={}", rate_, segment_s_)});
+    encode({"-f", "lavfi", "-i", fmt::format("color=black:r={}:d={}ms", rate(), segment_ms_)}, "");
   }
 
   void finish(const Path& file) const {
     const Path list = folder_.file("list.txt");
     const Path whole = folder_.file("whole" + file.extension().string());
     write_file(list, list_);
-    run_ffmpeg(file, {"-f", "concat", "-i", ffmpeg_url(list), "-c", "copy", ffmpeg_url(whole)});
+    run_ffmpeg(file, {"-f", "concat", "-safe", "0", "-i", ffmpeg_url(list), "-c", "copy",
+                      ffmpeg_url(whole)});
     std::filesystem::rename(whole, file);
   }
 
  private:
-  void encode(std::vector<std::string> words) {
-    const std::string name = fmt::format("{}.mp4", segments_++);
+  std::string rate() const { return fmt::format("{}/{}", 1000 * frames_, segment_ms_); }
+
+  // Each frame keeps its time within the segment, and each segment begins by the run's clock.
+  void encode(std::vector<std::string> words, const std::string& trim) {
+    const std::string piece = ffmpeg_url(folder_.file(fmt::format("{}.mp4", segments_++)));
     const std::string filters =
-        fmt::format("fps={},scale=size={},setsar=1,format=yuv420p", rate_, size_);
-    words.insert(words.end(), {"-an", "-vf", filters, "-c:v", "libx264", "-preset", "veryfast"});
-    words.insert(words.end(), {"-crf", "16", "-bf", "0", ffmpeg_url(folder_.file(name))});
+        fmt::format("setpts=PTS-STARTPTS,{}scale=size={},setsar=1,format=yuv420p", trim, size_);
+    words.insert(words.end(), {"-an", "-vf", filters, "-fps_mode", "passthrough"});
+    words.insert(words.end(),
+                 {"-enc_time_base", "1/90000", "-c:v", "libx264", "-preset", "veryfast"});
+    words.insert(words.end(), {"-crf", "16", "-bf", "0", piece});
     run_ffmpeg(input_, std::move(words));
-    list_ += fmt::format("file {}\n", name);
+    list_ += fmt::format("file {}\nduration {}ms\n", in_single_quotes(piece), segment_ms_);
   }
 
   WorkFolder folder_;
   bool is_raw_;
   Path input_;
-  double segment_s_;
+  std::uint32_t segment_ms_;
   std::string size_;
-  std::string rate_;
+  std::size_t frames_ = 0;  // In a whole segment.
   std::string list_;
   std::uint32_t segments_ = 0;
 };
@@ -129,7 +140,8 @@ std::vector<std::uint32_t> record_screen(const RunDirectory& run, std::uint32_t 
     if (layers[segment] == 0) {
       recorder.add_black();
     } else {
-      recorder.add(playable_bytes(video, replayed.account, layers[segment]));
+      recorder.add(playable_bytes(video, replayed.account, layers[segment]),
+                   segment + 1 == scenario.segments);
     }
   }
   recorder.finish(file);

@@ -3,7 +3,9 @@
 import csv
 import shlex
 import shutil
+import struct
 import subprocess
+from itertools import accumulate, pairwise
 from pathlib import Path
 
 import pytest
@@ -25,13 +27,24 @@ def ffmpeg(*words: object) -> str:
 
 def clip(file: Path, codec: str = H264, width: int = 128, gop: int = FPS, seconds: int = 3) -> Path:
     source = f"testsrc2=size={width}x{width // 2}:rate={FPS}:duration={seconds}"
-    ffmpeg("-f", "lavfi", "-i", source, "-c:v", *codec.split(), "-g", gop, file)
+    ffmpeg("-f", "lavfi", "-i", source, "-c:v", *codec.split(), "-g", gop, "-threads", 1, file)
     return file
 
 
-def pictures(file: Path) -> list[str]:
-    lines = ffmpeg("-i", file, "-fps_mode", "passthrough", "-f", "framemd5", "-").splitlines()
-    return [line.split()[-1] for line in lines if not line.startswith("#")]
+def pictures(file: Path, *options: object) -> list[str]:
+    told = ffmpeg(*options, "-i", file, "-an", "-fps_mode", "passthrough", "-f", "framemd5", "-")
+    return [line.split(",")[5].strip() for line in told.splitlines() if not line.startswith("#")]
+
+
+def probed(file: Path, entry: str) -> list[float]:
+    command = ["ffprobe", "-v", "error", "-select_streams", "V", "-show_entries", entry]
+    told = subprocess.check_output([*command, "-of", "default=nw=1:nk=1", str(file)])
+    return list(map(float, told.split()))
+
+
+def times(file: Path) -> list[float]:
+    shown = sorted(probed(file, "packet=pts_time"))
+    return [time - shown[0] for time in shown]
 
 
 @pytest.mark.parametrize(
@@ -60,14 +73,137 @@ def test_a_phone_decodes_the_pictures_that_were_imported(
     assert len(pictures(seat)) == 3 * FPS
 
 
-def test_both_remedies_for_misplaced_key_frames_work(layercast: Program, tmp_path: Path) -> None:
-    video, out = clip(tmp_path / "it's.mp4", gop=2 * FPS, seconds=4), tmp_path / "out"
-    refusal = layercast("import", video, "--out", out, status=2).stderr
-    assert "--segment-ms 2000" in refusal and not out.exists()
-    assert layercast.json("import", video, "--out", out, "--segment-ms", 2000)["segments"] == 2
-    _, *words = shlex.split(refusal.splitlines()[-1])
-    ffmpeg(*words)
-    assert layercast.json("import", words[-1], "--out", tmp_path / "mended")["segments"] == 4
+@pytest.mark.parametrize("name", ["scalable.mp4", "scalable.webm"])
+def test_every_layer_of_a_scalable_stream_plays(
+    layercast: Program, tmp_path: Path, name: str
+) -> None:
+    encoder = layercast.path.with_name("scalable_av1")
+    if not encoder.exists():
+        pytest.skip("needs the package libaom-dev")
+    raw, stream = clip(tmp_path / "a.yuv", "rawvideo", width=256), tmp_path / "a.obu"
+    stream.write_bytes(subprocess.check_output([encoder], input=raw.read_bytes()))
+    ffmpeg("-framerate", FPS, "-i", stream, "-c", "copy", tmp_path / name)
+    out, run, dump = tmp_path / "out", tmp_path / "run", tmp_path / "dump"
+    told = layercast.json("import", tmp_path / name, "--out", out)
+    assert (told["segments"], len(told["layer_kbps"]), told["renditions"]) == (3, 3, False)
+
+    layercast("simulate", told["scenario"], "--out", run)
+    layercast("explain", run, "--phone", 0, "--segment", 1, "--dump", dump)
+    for layer, width in enumerate((64, 128, 256), start=1):
+        played = dump / f"play{layer}.obu"
+        assert probed(played, "frame=width") == [width] * FPS
+        # The decoder itself takes that layer from the whole stream.
+        assert pictures(played) == pictures(stream, "-oppoint", 3 - layer)[FPS : 2 * FPS]
+    seen = []
+    for phone in (0, 999):
+        seat = tmp_path / f"seat{phone}.mp4"
+        seen.append(layercast.json("watch", run, "--phone", phone, "--out", seat)["layers"])
+        assert probed(seat, "frame=width") == [256] * 3 * FPS
+        assert times(seat) == pytest.approx([frame / FPS for frame in range(3 * FPS)], abs=0.002)
+    assert 3 in seen[0] and {1, 2} & set(seen[1])
+
+
+def made(file: Path, options: str, picture: str = "size=128x64:rate=30") -> Path:
+    sources = ("-f", "lavfi", "-i", "sine", "-f", "lavfi", "-i", f"testsrc={picture}")
+    ffmpeg(*sources, "-t", 4, "-map", 0, "-map", 1, *options.split(), "-threads", 1, f"file:{file}")
+    return file
+
+
+EACH_SECOND = "-force_key_frames expr:gte(t,n_forced)"
+UNEVEN = "-vf select='lt(mod(n,37),22)*lt(mod(n,5),3)' -fps_mode vfr"
+NTSC = "size=128x64:rate=30000/1001"
+
+
+@pytest.mark.parametrize(
+    "name, options",
+    [
+        ('-it\'s 100%d: "é" #1?.mp4', f"-c:v {H264} -g 30 -bf 3 -b_strategy 0"),
+        ("uneven.mp4", f"{UNEVEN} {EACH_SECOND}"),
+        ("uneven.webm", f"{UNEVEN} {EACH_SECOND} -deadline realtime"),
+        ("capture.ts", f"-c:v {H264} -g 15"),
+        ("live.mp4", f"-c:v {H264} -g 30 -movflags frag_keyframe+empty_moov"),
+    ],
+    ids=["b-frames", "uneven-mp4", "uneven-webm", "transport", "fragments"],
+)
+def test_files_with_sound_at_29_97_keep_every_frame(
+    layercast: Program, tmp_path: Path, name: str, options: str
+) -> None:
+    video = made(tmp_path / name, options, NTSC)
+    layercast("import", "--out", "out", "--", name, cwd=tmp_path)
+    pieces = sorted((tmp_path / "out/files").iterdir())
+    assert len(pieces) == 4
+    assert [picture for piece in pieces for picture in pictures(piece)] == pictures(video)
+    layercast("simulate", "out/scenario.toml", "--out", "run", cwd=tmp_path)
+    seat = f"seat {name}.mp4"
+    layercast("watch", "run", "--phone", 0, "--out", seat, cwd=tmp_path)
+    starts = accumulate((len(times(piece)) for piece in pieces), initial=0)
+    own = times(video)
+    each_from_its_second = [
+        second + time - own[start]
+        for second, (start, end) in enumerate(pairwise(starts))
+        for time in own[start:end]
+    ]
+    assert times(tmp_path / seat) == pytest.approx(each_from_its_second, abs=0.002)
+
+
+def test_an_upright_video_stays_upright(layercast: Program, tmp_path: Path) -> None:
+    video, seat = tmp_path / "upright.mp4", tmp_path / "seat.mp4"
+    plain = clip(tmp_path / "a.mp4").read_bytes()
+    # The track header's matrix, for a quarter turn. FFmpeg's option for it differs by version.
+    at = plain.rindex(b"tkhd") + 44
+    video.write_bytes(plain[:at] + struct.pack(">5i", 0, 65536, 0, -65536, 0) + plain[at + 20 :])
+    scenario = layercast.json("import", video, "--out", tmp_path / "out")["scenario"]
+    layercast("simulate", scenario, "--out", tmp_path / "run")
+    layercast("watch", tmp_path / "run", "--phone", 0, "--out", seat)
+    assert probed(seat, "frame=height") == [128] * 3 * FPS
+
+
+def mended(refusal: str) -> dict[str, str]:
+    """Runs its commands as a user would. Gives the new file for each old one."""
+    commands = [line for line in refusal.splitlines() if line.startswith("ffmpeg ")]
+    for command in commands:
+        subprocess.run(command, shell=True, check=True, stdin=subprocess.DEVNULL)
+    return {words[2]: words[-1] for words in map(shlex.split, commands)}
+
+
+def test_both_remedies_fit_all_renditions_at_once(layercast: Program, tmp_path: Path) -> None:
+    videos = [
+        str(clip(tmp_path / f"it's {width}.mp4", width=width, gop=seconds * FPS, seconds=12))
+        for width, seconds in ((64, 2), (128, 1), (256, 3))
+    ]
+    out = tmp_path / "out"
+    refusal = layercast("import", *videos, "--out", out, status=2).stderr
+    assert "--segment-ms 6000" in refusal and not out.exists()
+    assert layercast.json("import", *videos, "--out", out, "--segment-ms", 6000)["segments"] == 2
+    new = mended(refusal)
+    assert list(new) == videos[::2]
+    told = layercast.json("import", videos[1], *new.values(), "--out", tmp_path / "mended")
+    assert told["segments"] == 12
+
+
+@pytest.mark.parametrize(
+    "name, options, picture",
+    [
+        ("open.mp4", "-g 30 -x264-params open-gop=1:b-adapt=0:scenecut=0", NTSC),
+        ("odd.webm", "-deadline realtime -pix_fmt yuv420p", "size=127x71:rate=24000/1001"),
+        ("still.mp4", "-vf select='not(between(t,0.5,2.5))' -fps_mode vfr -g 1", NTSC),
+        ("timeless.avi", "-c:v libx264", NTSC),
+    ],
+    ids=["open-gop", "odd-sides", "long-pause", "no-times"],
+)
+def test_the_command_of_a_refusal_mends_the_file(
+    layercast: Program, tmp_path: Path, name: str, options: str, picture: str
+) -> None:
+    video, out = made(tmp_path / name, options, picture), tmp_path / "out"
+    (new,) = mended(layercast("import", video, "--out", out, status=2).stderr).values()
+    assert layercast.json("import", new, "--out", out)["segments"] == 4
+
+
+@pytest.mark.parametrize("name", ["a.mp4", "a.mkv"])
+def test_half_a_download_is_refused(layercast: Program, tmp_path: Path, name: str) -> None:
+    video = clip(tmp_path / name, f"{H264} -movflags faststart")
+    video.write_bytes(video.read_bytes()[: video.stat().st_size // 2])
+    assert "cut short" in layercast("import", video, "--out", tmp_path / "out", status=2).stderr
 
 
 def test_bad_input_is_named_and_nothing_is_replaced(layercast: Program, tmp_path: Path) -> None:
@@ -80,22 +216,31 @@ def test_bad_input_is_named_and_nothing_is_replaced(layercast: Program, tmp_path
     assert "exists already" in told and own.read_text() == "mine"
 
 
-def test_three_renditions_reach_a_good_and_a_bad_seat(layercast: Program, tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    "command", ["simulate", pytest.param("run", marks=pytest.mark.needs(cores=2, faults=True))]
+)
+def test_three_renditions_reach_a_good_and_a_bad_seat(
+    layercast: Program, tmp_path: Path, command: str
+) -> None:
     videos = [clip(tmp_path / f"{width}.mp4", width=width) for width in (64, 256, 640)]
     out, run = tmp_path / "out", tmp_path / "run"
-    told = layercast.json("import", *reversed(videos), "--out", out)
+    told = layercast.json("import", videos[1], videos[2], videos[0], "--out", out)
     assert told["renditions"] and told["sources"] == list(map(str, videos))
     layercast("plan", told["scenario"])
-    layercast("simulate", told["scenario"], "--out", run)
-    played = []
-    for phone in (0, 999):
+    # Few phones and a long margin, so that no machine is too slow.
+    easy = ("--phones", 20, "--set", "deadline_ms=5000", "--set", "spread_ms=950")
+    layercast(command, told["scenario"], *easy, "--out", run)
+    seen = []
+    for phone, extreme in ((0, max), (19, min)):
         seat, dump = tmp_path / f"seat{phone}.mp4", tmp_path / "dump"
-        played.append(layercast.json("watch", run, "--phone", phone, "--out", seat)["layers"][0])
-        assert len(pictures(seat)) == 3 * FPS
-        layercast("explain", run, "--phone", phone, "--segment", 0, "--dump", dump)
+        played = layercast.json("watch", run, "--phone", phone, "--out", seat)["layers"]
+        assert probed(seat, "frame=width") == [640] * 3 * FPS
+        seen.append(extreme(played))
+        segment = played.index(seen[-1])
+        layercast("explain", run, "--phone", phone, "--segment", segment, "--dump", dump)
         (file,) = dump.iterdir()
-        assert pictures(file) == pictures(videos[played[-1] - 1])[:FPS]
-    assert played[0] == 3 > played[1]
+        assert pictures(file) == pictures(videos[seen[-1] - 1])[segment * FPS :][:FPS]
+    assert seen[0] == 3 > seen[1]
 
 
 def test_renditions_must_be_equally_long(layercast: Program, tmp_path: Path) -> None:
