@@ -49,6 +49,7 @@ void report_audit(std::uint64_t seed) {
   };
   report("peaky", audit(peaky_scenario(seed)));
   report("motley", audit(motley_scenario(seed)));
+  report("renditions", audit(as_renditions(motley_scenario(seed))));
   report("in step", audit_bounds(in_step_scenario(seed)));
   report("near step", audit_bounds(near_step_scenario(seed)));
   report("few bad phases", audit_bounds(few_bad_phases_scenario(seed)));

@@ -12,6 +12,7 @@
 #include "core/planner/report/alternatives.h"
 #include "core/planner/report/headroom.h"
 #include "core/planner/report/peaks.h"
+#include "core/scenario/renditions.h"
 #include "core/scenario/source.h"
 
 namespace layercast {
@@ -55,16 +56,16 @@ class SentSegments {
     for (std::uint32_t segment = 0; segment < different; ++segment) {
       std::vector<Bytes> layers = read_layers(scenario, segment);
       Plan plan = planner.plan(1, segment, layers);
-      if (layers_sent(plan.allocation) >= target)
-        segments_.emplace_back(std::move(plan), std::move(layers));
+      const std::uint32_t top = highest_sent(scenario.video, plan.allocation);
+      if (top < target) continue;
+      tops_.push_back(top);
+      segments_.emplace_back(std::move(plan), std::move(layers));
     }
     share_ = 1.0 * size() / different;
   }
 
   std::uint32_t size() const { return segments_.size(); }
-  std::uint32_t layers_in(std::uint32_t turn) const {
-    return layers_sent(segments_[turn % size()].first.allocation);
-  }
+  std::uint32_t layers_in(std::uint32_t turn) const { return tops_[turn % size()]; }
   Share of_the_run(Share when_sent) const {
     return {share_ * when_sent.mean, share_ * when_sent.error};
   }
@@ -79,6 +80,7 @@ class SentSegments {
 
  private:
   std::vector<std::pair<Plan, std::vector<Bytes>>> segments_;
+  std::vector<std::uint32_t> tops_;
   double share_ = 0;
 };
 
@@ -174,7 +176,10 @@ void check_bitrate(const Planner& planner, const Assessment& assessment, Faults&
       phones.tune(encoded.air());
       const LayerSizes sizes = layer_sizes(scenario, round % all.size());
       const auto kbps_up_to = [&](std::uint32_t top) {
-        return 8 * std::accumulate(sizes.begin(), sizes.begin() + top, 0.0) / scenario.segment_ms;
+        return 8 *
+               std::accumulate(sizes.begin() + scenario.video.first_needed_for(top),
+                               sizes.begin() + top, 0.0) /
+               scenario.segment_ms;
       };
       sent_kbps += kbps_up_to(all.layers_in(round));
       double& its = lost.emplace_back(kbps_up_to(all.layers_in(round)));
@@ -224,8 +229,8 @@ void check_decoders(const Planner& planner, const Assessment& assessment, Faults
 }
 
 double mean_failure(const Scenario& scenario, const Allocation& allocation, const Group& group) {
-  return 1 - reach_over({scenario.timeline(), allocation}, group.loss, 0, group.coverage,
-                        group.target_layer, Precision::for_groups_of(scenario, 32))
+  return 1 - reach_over({scenario.timeline(), allocation, streams_of(scenario)}, group.loss, 0,
+                        group.coverage, group.target_layer, Precision::for_groups_of(scenario, 32))
                  .chance.back();
 }
 

@@ -67,6 +67,24 @@ TEST_P(EachSegment, KeepsAllThatThePlannerClaimsWithoutShedding) {
 
 INSTANTIATE_TEST_SUITE_P(Audit, EachSegment, ::testing::Range<std::uint64_t>(2, 6));
 
+class MotleyRenditions : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(MotleyRenditions, KeepAllThatThePlannerClaims) {
+  EXPECT_THAT(audit(as_renditions(motley_scenario(GetParam()))), ::testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Audit, MotleyRenditions, ::testing::Values(2, 3, 7, 9, 14, 15, 25));
+
+class PeakyRenditions : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(PeakyRenditions, KeepAllThatThePlannerClaims) {
+  Scenario scenario = as_renditions(peaky_scenario(GetParam()));
+  scenario.shed_peaks = GetParam() % 2 == 0;
+  EXPECT_THAT(audit(scenario), ::testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Audit, PeakyRenditions, ::testing::Values(2, 3));
+
 class InStep : public ::testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(InStep, TheBoundHoldsAtEveryPhaseAndOffset) {

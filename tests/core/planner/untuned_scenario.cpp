@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 #include <string>
 
 #include "core/base/portable_math.h"
@@ -157,6 +158,15 @@ Scenario peaky_scenario(std::uint64_t seed) {
   scenario.video.variation = 0;
   if (random.below(5) == 0) scenario.protect = Protect::kGroup;
   add_peaks(scenario, seed);
+  return scenario;
+}
+
+Scenario as_renditions(Scenario scenario) {
+  scenario.video.renditions = true;
+  for (LayerSizes& sizes : scenario.video.sizes) {
+    sizes.front() = std::max(sizes.front(), 2U);
+    std::partial_sum(sizes.begin(), sizes.end(), sizes.begin());
+  }
   return scenario;
 }
 

@@ -18,6 +18,9 @@ Scenario motley_scenario(std::uint64_t seed);
 // A motley one whose sizes come from add_peaks(), and which may protect only its groups.
 Scenario peaky_scenario(std::uint64_t seed);
 
+// Each is as large as a layer with all below it.
+Scenario as_renditions(Scenario scenario);
+
 // Steps of `step_ms` or a periodic trace that go into a segment evenly, so that each phone meets
 // every segment in the same way.
 Scenario in_step_scenario(std::uint64_t seed);

@@ -46,18 +46,67 @@ Odds odds_of_no_header(Evaluator& evaluator, std::span<const PlacedLayer> header
           .certainty = Certainty::kSampled};
 }
 
-Reach reach_of_renditions(std::span<const PlacedLayer> layers, std::span<const LayerResult> results,
-                          const LossModel& loss) {
-  Reach reach{std::vector(results.size() + 1, 1.0),
-              std::vector(results.size() + 1, Certainty::kExact)};
+// That a phone fails in all of some renditions. Under fades that is the failure of the safest,
+// times the share of its failing paths on which the others fail too. So it is never above that
+// one's.
+class FailureOfAll {
+ public:
+  FailureOfAll(Evaluator& evaluator, const PhoneModel& phone)
+      : evaluator_(evaluator), phone_(phone) {}
+
+  void add(const PlacedLayer& layer) {
+    if (layer.allocation.packets < layer.allocation.source_packets) return;
+    LayerResult result = std::move(evaluator_.results({&layer, 1}).front());
+    const Odds odds = Evaluator::odds_of({&result, 1});
+    const double spoiled = chance_spoiled(*phone_.loss, {&layer, 1});
+    const double own = either(odds.failure, spoiled);
+    certainty_ = std::max(certainty_, odds.certainty);
+    if (PhoneChannel(phone_, layer.allocation.mode).is_memoryless()) {
+      independent_ *= own;
+      return;
+    }
+    if (!result.is_sampled()) {
+      result.batches = evaluator_.paths().in_mode(layer.allocation.mode);
+      result.paths = PathOutcomes(result.batches, layer, SparseOdds::kLikely);
+    }
+    auto& fails = result.paths.failure;
+    if (!all_fail_.empty()) certainty_ = Certainty::kSampled;
+    all_fail_.resize(fails.size(), 1);
+    for (std::size_t path = 0; path < fails.size(); ++path) {
+      fails[path] += static_cast<float>(spoiled) * (1 - fails[path]);
+      all_fail_[path] *= fails[path];
+    }
+    if (own <= safest_) {
+      safest_ = own;
+      safest_on_paths_ = result.mean_of(fails);
+    }
+    share_ = safest_on_paths_ > 0 ? result.mean_of(all_fail_) / safest_on_paths_ : 1;
+  }
+
+  double chance() const { return independent_ * safest_ * share_; }
+  Certainty certainty() const { return certainty_; }
+
+ private:
+  Evaluator& evaluator_;
+  const PhoneModel& phone_;
+  std::vector<float> all_fail_;
+  double independent_ = 1;
+  double safest_ = 1;
+  double safest_on_paths_ = 0;
+  double share_ = 1;
+  Certainty certainty_ = Certainty::kExact;
+};
+
+Reach reach_of_renditions(FailureOfAll all, std::span<const PlacedLayer> layers,
+                          std::uint32_t top) {
+  Reach reach{std::vector(top + 1, 1.0), std::vector(top + 1, Certainty::kExact)};
   double best = 0;
-  Certainty certainty = Certainty::kExact;
-  for (std::size_t layer = results.size(); layer > 0; --layer) {
-    const Odds odds = Evaluator::odds_of(results.subspan(layer - 1, 1));
-    const double spoiled = chance_spoiled(loss, layers.subspan(layer - 1, 1));
-    if (layer < layers.size()) certainty = std::max(certainty, Certainty::kBound);
-    reach.chance[layer] = best = std::max(best, 1 - either(odds.failure, spoiled));
-    reach.certainty[layer] = certainty = std::max(certainty, odds.certainty);
+  for (std::size_t layer = layers.size(); layer > 0 && top > 0; --layer) {
+    all.add(layers[layer - 1]);
+    best = std::max(best, 1 - all.chance());
+    if (layer > top) continue;
+    reach.chance[layer] = best;
+    reach.certainty[layer] = all.certainty();
   }
   reach.square = whole_power(1 - reach.chance.back(), 2);
   return reach;
@@ -67,8 +116,8 @@ Reach reach_of_one(const Broadcast& broadcast, const PhoneModel& phone, std::uin
                    const Sampling& sampling) {
   Evaluator evaluator(broadcast.slots, phone, sampling);
   const std::span<const PlacedLayer> layers = broadcast.layers;
+  if (broadcast.are_renditions) return reach_of_renditions({evaluator, phone}, layers, top);
   const std::vector<LayerResult> results = evaluator.results(layers.first(top));
-  if (broadcast.are_renditions) return reach_of_renditions(layers, results, *phone.loss);
   Reach reach{{1}, {Certainty::kExact}};
   for (std::uint32_t layer = 1; layer <= top; ++layer) {
     const Odds odds = std::ranges::all_of(layers.first(layer), is_empty)

@@ -42,7 +42,7 @@ struct Broadcast : PlacedSegment {
 };
 
 // The chance of getting each layer and all below it. Entry 0, for no layer, is 1.
-// With renditions, the best chance of any from that one up, which bounds the chance of some.
+// With renditions, of getting that one or a higher one.
 struct Reach {
   std::vector<double> chance;
   std::vector<Certainty> certainty;

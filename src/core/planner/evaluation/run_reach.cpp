@@ -96,18 +96,21 @@ RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks,
     const LayerSizes& sizes = run.classes()[pick.index].sizes;
     PerLane<float> fails{};
     PerLane<float> played{};
+    PerLane<float> off_target{};
     for (std::size_t layer = 0; layer < run.split(pick.index).top; ++layer) {
       if (are_apart) fails = {};
       fail(pick.segment->layers[layer], fails);
       for (std::size_t path = 0; path < kLanes; ++path)
         played[path] += (1 - fails[path]) * (sizes[layer] - (are_apart ? played[path] : 0));
+      if (are_apart && layer >= target)
+        std::ranges::transform(off_target, fails, off_target.begin(), std::multiplies());
       if (layer + 1 != target) continue;
-      PerLane<float> off_target = fails;
+      off_target = fails;
       const std::span<const PlacedLayer> needed = pick.segment->needed_for(target, loss);
       if (!pick.segment->are_renditions && needed.data() != pick.segment->layers.data())
         fail(needed.front(), off_target);
-      lost.on_target += weight * mix.sum_of(off_target);
     }
+    lost.on_target += weight * mix.sum_of(off_target);
     lost.bytes += weight * (bytes_sent(run, pick.index) * mix.share() - mix.sum_of(played));
   };
 

@@ -117,6 +117,9 @@ std::vector<GroupPrediction> predict_worst_phones(const Scenario& scenario, cons
     if (1 - findings[index].bound > group.worst_success) continue;
     group.worst_success = 1 - findings[index].bound;
     group.worst_certainty = findings[index].certainty;
+    // A promise does not count on the higher renditions.
+    if (scenario.video.renditions && promises[index].end < scenario.video.layers())
+      group.worst_certainty = std::max(group.worst_certainty, Certainty::kBound);
   }
   return groups;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <bitset>
 #include <map>
 #include <numeric>
 #include <optional>
@@ -54,7 +55,7 @@ class SplitSearch {
     for (std::size_t top = sizes_.size(); top > 0; --top) {
       if (best && cost_.floor_without(top) > best->cost) break;
       if (!wants(top - 1)) continue;
-      std::optional<Trial> tried = guarded_trial(top);
+      std::optional<Trial> tried = with_best_renditions(top);
       if (tried && crowds_out_a_promise(top, tried->split)) continue;
       if (tried && (!best || !is_lower(best->cost, tried->cost))) best = std::move(tried);
     }
@@ -67,8 +68,15 @@ class SplitSearch {
     return finished(all).split;
   }
 
-  // Another segment's packets and modes.
-  Split sent_as(Split split) { return finished({std::move(split)}).split; }
+  // Another segment's packets and modes. They shed no rendition that a higher one stands in for.
+  Split sent_as(Split split) {
+    split = finished({std::move(split)}).split;
+    if (problem_.streams() == Streams::kLayered) return split;
+    for (std::size_t layer = split.top; layer < sizes_.size(); ++layer) {
+      if (split.packets[layer] >= sources(split, layer)) split.top = layer + 1;
+    }
+    return split;
+  }
 
  private:
   std::uint32_t sources(const Split& split, std::size_t layer) const {
@@ -76,7 +84,7 @@ class SplitSearch {
   }
 
   bool wants(std::size_t layer) const {
-    return problem_.source_packets(sizes_, layer, 0) > 0 &&
+    return problem_.source_packets(sizes_, layer, 0) > 0 && !left_out_[layer] &&
            (policy_.goal != Goal::kPromises || problem_.is_promised(layer));
   }
 
@@ -94,6 +102,25 @@ class SplitSearch {
       if (split.failures[binding] > tables_.allowed()[tables_.promise(binding).group]) return true;
     }
     return false;
+  }
+
+  // A rendition needs none below it. So those that are nobody's target join one by one, from the
+  // highest, where that pays and the promises stay within their limits.
+  std::optional<Trial> with_best_renditions(std::size_t top) {
+    for (std::size_t layer = 0; problem_.streams() == Streams::kApart && layer + 1 < top; ++layer)
+      left_out_[layer] = wants(layer) && !problem_.is_promised(layer);
+    std::optional<Trial> best = guarded_trial(top);
+    for (std::size_t layer = top; best && layer-- > 0;) {
+      if (!left_out_[layer]) continue;
+      left_out_.reset(layer);
+      std::optional<Trial> tried = trial(top);
+      left_out_[layer] =
+          !tried || !is_lower(tried->cost, best->cost) ||
+          !std::ranges::equal(tried->split.failures, limits_for(top, 1), std::less_equal());
+      if (!left_out_[layer]) best = std::move(tried);
+    }
+    left_out_.reset();
+    return best;
   }
 
   // Nothing if the layers do not fit, or if the guard forbids them.
@@ -309,6 +336,7 @@ class SplitSearch {
   std::uint32_t slots_;
   bool is_exact_;
   SegmentCost cost_;
+  std::bitset<kMaxLayers> left_out_;
   // For each binding promise. One that shedding cannot save is not.
   std::vector<bool> is_guarded_;
   std::vector<std::tuple<double, std::size_t, std::size_t>> moves_;
