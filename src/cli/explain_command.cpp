@@ -144,13 +144,13 @@ Json layers_json(const Replay& replay) {
 }
 
 // A column for each layer, and a row for each field of the JSON.
-void print_layers(const Json& layers) {
-  if (layers.empty()) fmt::print("It heard no packet of any layer.\n");
+void print_layers(const Video& video, const Json& layers) {
+  if (layers.empty()) fmt::print("It heard no packet of any {}.\n", video.noun());
   std::vector<Row> rows;
   for (const Json& layer : layers) {
     std::size_t row = 0;
     for (const auto& field : layer.items()) {
-      if (row == rows.size()) rows.push_back({field.key()});
+      if (row == rows.size()) rows.push_back({row == 0 ? video.noun() : field.key()});
       rows[row++].push_back(field.value().dump());
     }
   }
@@ -249,7 +249,7 @@ class ExplainCommand : public Command {
                  describe(replayed.late_slots, "slot"));
     }
     print_strips(timeline, replayed);
-    print_layers(layers_json(replayed));
+    print_layers(video, layers_json(replayed));
     fmt::print("\nReplayed: {}.\nRecorded: {}.\n",
                told(video, replayed.account.outcome, replayed.plan),
                told(video, replayed.recorded, replayed.plan));

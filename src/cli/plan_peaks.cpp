@@ -65,9 +65,9 @@ void print_peaks(const PlanReport& report) {
   print_shed_targets(report.scenario, report.peaks.shed);
   if (report.peaks.guard) {
     fmt::print(
-        "A layer is sent only while the worst phone of each lower target fails at most about "
+        "A {} is sent only while the worst phone of each lower target fails at most about "
         "{:.2g}% in that segment.\n",
-        100 * *report.peaks.guard);
+        report.scenario.video.noun(), 100 * *report.peaks.guard);
   }
   fmt::print("\n");
 }

@@ -90,7 +90,9 @@ std::string obstacle_text(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
   const Assessment& assessment = report.assessment;
   for (const Group& group : scenario.groups) {
-    const auto wanted = std::span(assessment.limiting.allocation.layers).first(group.target_layer);
+    const auto wanted = std::span(assessment.limiting.allocation.layers)
+                            .first(group.target_layer)
+                            .subspan(scenario.video.first_needed_for(group.target_layer));
     const double spoiled = any_of(group.loss.corrupt, source_packets_in(wanted));
     if (spoiled < 1 - scenario.plan_for || spoiled == 0) continue;
     return fmt::format("Corrupted packets alone spoil {} of the segments of {}.\n",
@@ -148,8 +150,8 @@ std::vector<std::string> remedies(const PlanReport& report, const Alternatives& 
                                 scenario.deadline_ms - *alternatives.spread_ms));
   }
   if (alternatives.video_share) {
-    lines.push_back(
-        fmt::format("every layer at {:.0f}% of its bitrate", 100 * *alternatives.video_share));
+    lines.push_back(fmt::format("every {} at {:.0f}% of its bitrate", scenario.video.noun(),
+                                100 * *alternatives.video_share));
   }
   if (alternatives.limiting_target) {
     lines.push_back(fmt::format("target_layer = {} for {}", *alternatives.limiting_target,
@@ -190,10 +192,10 @@ void print_broadcast(const PlanReport& report) {
                rounded(report.assessment.air_kbps));
   }
   if (const std::optional<SingleMode>& single = report.single_mode) {
-    fmt::print("The best single mode for all layers is {}, which needs {}.\n",
+    fmt::print("The best single mode for all {}s is {}, which needs {}.\n", scenario.video.noun(),
                scenario.modes[single->mode].name, counted(single->min_budget, "slot"));
   } else if (!scenario.modes.empty()) {
-    fmt::print("No single mode for all layers keeps the promises.\n");
+    fmt::print("No single mode for all {}s keeps the promises.\n", scenario.video.noun());
   }
 }
 
@@ -287,10 +289,10 @@ void print_sinr_headroom(const PlanReport& report) {
 void print_video_headroom(const PlanReport& report) {
   if (!report.video_headroom) return;
   fmt::print(
-      "\nVideo headroom: this plan keeps {} at {} if all layers turn out up to {:.2f} "
+      "\nVideo headroom: this plan keeps {} at {} if all {}s turn out up to {:.2f} "
       "times as large{}. A scenario of that size is planned anew, and may need more.\n",
       every_group(report.scenario), exact_percent(report.scenario.promise),
-      std::floor(100 * *report.video_headroom) / 100,
+      report.scenario.video.noun(), std::floor(100 * *report.video_headroom) / 100,
       *report.video_headroom >= kMostVideoHeadroom ? ", the most that was tried" : "");
 }
 
@@ -344,7 +346,7 @@ void print_comparison(const PlanReport& report) {
   for (const Comparison& row : report.comparison) {
     if (row.overhead) fmt::print("Block FEC needs an overhead of {}.\n", share_text(row.overhead));
     if (row.break_even_phones) {
-      fmt::print("The layers take fewer slots than unicast above {}.\n",
+      fmt::print("The {}s take fewer slots than unicast above {}.\n", report.scenario.video.noun(),
                  counted(*row.break_even_phones, "phone"));
     }
     if (!row.wins_at_overhead) continue;

@@ -1,10 +1,12 @@
 """Each rung is a whole video, and a phone plays the highest that it verifies."""
 
+import re
 from pathlib import Path
 from typing import Any
 
 import pytest
 
+from browser import Browser
 from program import SMALL_CELL, Program, write_scenario
 
 KBPS = [0, 128, 256, 512]
@@ -43,6 +45,38 @@ def test_a_higher_rendition_meets_a_lower_target(
     only_top = ("--set", "coding.packets=[0,0,330]", "--out", tmp_path / "run")
     assert layercast.json("simulate", ladder, *only_top)["verdict"] == "kept"
     assert {row["layer"] for row in layercast.export(tmp_path / "run")} == {"3"}
+
+
+@pytest.mark.parametrize("more", ["seed=1", "video.variation=0.1"])
+@pytest.mark.parametrize("fades", ["", "burst_ms = 4\n"])
+def test_the_prediction_counts_the_higher_renditions(
+    layercast: Program, tmp_path: Path, fades: str, more: str
+) -> None:
+    scenario = write_scenario(tmp_path, LADDER + fades)
+    # Each of them reaches about half of the far phones.
+    packets = ("--set", "budget=440", "--set", "coding.packets=[62,124,248]", "--set", more)
+    words = ("simulate", scenario, *packets, "--phones", 1000, "--segments", 50)
+    far = layercast.json(*words, "--out", tmp_path / "run", status=1)["groups"][1]
+    assert far["share"] > 0.7 and far["predicted"] == pytest.approx(far["share"], abs=0.03)
+
+
+def test_the_text_speaks_of_renditions(layercast: Program, ladder: Path, tmp_path: Path) -> None:
+    varied = (ladder, "--set", "video.variation=0.1")
+    told = layercast("plan", *varied).stdout
+    told += layercast("plan", *varied, "--set", "budget=200", status=3).stdout
+    told += layercast("simulate", *varied, "--out", tmp_path / "run").stdout
+    told += layercast("explain", tmp_path / "run", "--phone", 99, "--segment", 1).stdout
+    told += layercast("advise", tmp_path / "run").stdout
+    assert "rendition" in told and not re.findall(r"(?i).*\blayers?\b.*", told)
+
+
+def test_the_page_speaks_of_renditions(
+    layercast: Program, browser: Browser, ladder: Path, tmp_path: Path
+) -> None:
+    layercast("simulate", ladder, "--out", tmp_path / "run")
+    browser.open(tmp_path / "run/report.html")
+    told = browser.text("main")
+    assert "Rendition 3" in told and not re.findall(r"(?i).*\blayers?\b.*", told)
 
 
 def test_compare_says_from_which_overhead_layers_lose(layercast: Program, ladder: Path) -> None:

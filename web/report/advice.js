@@ -37,7 +37,7 @@ function sacrificeSentence(report, { mean_kbps: mean = Infinity, layers_sent: se
     : d3.sum(report.groups.map(({ phones }, at) => phones * calm[at].mean_kbps)) / report.phones;
   if (dropped.length === 0 && mean >= (1 - NOTICED_FALL) * had) return "";
   return element("strong", "It gives up video: ",
-    dropped.length === 0 ? "" : `${dropped.length > 1 ? "layers" : "layer"} ` +
+    dropped.length === 0 ? "" : `${rung}${dropped.length > 1 ? "s" : ""} ` +
       `${listed(dropped.map(String)).join("")} would never be sent, and `,
     `the mean phone would get ${kbps(mean)}` +
       `${runEvents(report).length > 0 ? " outside events" : ""}, where it got ${kbps(had)}. `);

@@ -3,7 +3,7 @@
 
 /** @type {Record<string, [label: string, meaning: string]>} */
 const CAUSES = {
-  none: ["Got everything", "Every layer was decoded and checked."],
+  none: ["Got everything", "The phone decoded and checked the top layer."],
   not_sent: ["Not sent", "The phone got all that the plan sent. The next layer was shed."],
   loss: ["Lost over the air", "Too few packets of the next layer got through."],
   rank: ["Unlucky packets", "Enough got through, but some told the phone nothing new."],
@@ -34,11 +34,11 @@ function causesCard(report) {
     written_off }).filter(([, count]) => count > 0);
   const all = report.phones * report.segments_judged;
   return card("Why phones got no higher",
-    "A phone that stops short of the top layer may still have reached its own target.",
+    `A phone that stops short of the top ${rung} may still have reached its own target.`,
     table(["Cause", "Meaning", "Outcomes", "Share", "Of those, below target"],
       counts.map(([cause, count]) => [
         element("span", causeLabel(cause), " ", code(cause)),
-        CAUSES[cause]?.[1] ?? "",
+        inRunTerms(CAUSES[cause]?.[1] ?? ""),
         commas(count),
         percent(count / all),
         commas(missesBy(report.groups, cause)),

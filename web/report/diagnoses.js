@@ -11,7 +11,7 @@ function notSentSentence(report, groups) {
   const most = d3.max(groups.map(({ shed }) => shed.segments)) ?? 0;
   const when = most >= report.segments_judged ? []
     : [", in ", groups.length > 1 ? "up to " : "", link("peaks", counted(most, "segment"))];
-  return ["The ", term("plan"), " did not send the ", term("layer"), " that they were promised",
+  return ["The ", term("plan"), " did not send the ", term(rung), " that they were promised",
     ...when, report.own_packets ? "." : `, because ${counted(report.budget, "slot")} are too few.`];
 }
 

@@ -20,7 +20,7 @@ function isSent({ packets, source_packets }) {
  * @param {boolean} renditions
  */
 function layerTable({ layers, budget }, renditions) {
-  const noun = renditions ? "Rendition" : "Layer";
+  const noun = inRunTerms("Layer");
   const modes = layers.some(({ mode }) => mode !== null);
   let below = 0;
   return table(

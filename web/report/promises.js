@@ -43,13 +43,12 @@ function promiseCard(report) {
     Math.min(report.promise, group.predicted ?? 1, ...group.confidence_interval ?? [])]));
   const row = (/** @type {Content[]} */ ...cells) =>
     element("div.share", ...cells.map((cell) => element("div", cell)));
-  const noun = report.renditions ? "rendition" : "layer";
   return card("Each group against its promise",
-    [`The video has ${report.layers} `, term(noun, report.layers > 1 ? `${noun}s` : noun),
+    [`The video has ${report.layers} `, term(rung, report.layers > 1 ? `${rung}s` : rung),
       report.layers > 1 && !report.renditions
         ? ", each of which makes the picture better, and " : " and ",
       "is cut into ", term("segment", "segments"), ` of ${duration(secondsAt(report, 1))}. Each `,
-      term("group"), " was promised its ", term("target"), ` ${noun} in ` +
+      term("group"), " was promised its ", term("target"), ` ${rung} in ` +
       `${exactPercent(report.promise)} of them: the dashed line. The dot is what it got, the ` +
       "band its ", term("95% interval"), ", and the cross what the planner predicted" +
       `${runEvents(report).length > 0 ? " without the events" : ""}.`],
@@ -63,7 +62,7 @@ function promiseCard(report) {
 
 /** @param {GroupResult} group */
 function targetName({ target_layer: layer }) {
-  return layer > 0 ? `layer\u00a0${layer}` : "no\u00a0promise";
+  return layer > 0 ? `${rung}\u00a0${layer}` : "no\u00a0promise";
 }
 
 function outsideCoverage() {

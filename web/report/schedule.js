@@ -12,7 +12,7 @@ const SLOT_WIDTH = 18;
 function slotKinds({ layers }) {
   return [
     ...layers.map((_, index) => ({
-      label: `Layer ${index + 1}`,
+      label: inRunTerms(`Layer ${index + 1}`),
       sign: `${index + 1}`,
       fill: layerColour(index + 1, layers.length),
     })),
@@ -138,7 +138,7 @@ function scheduleParts(report, plan) {
         ", in turn with those of its neighbours. So a ", term("fade"),
         " takes less from any one segment."]
       : ["They all lie in the segment's own ", term("frame"), "."]),
-    " The time up to the ", term("deadline"), " is left for decoding. A layer's row is " +
+    " The time up to the ", term("deadline"), ` is left for decoding. A ${rung}'s row is ` +
       "highest where its packets lie closest."),
     chart("Whose slots fill each moment of the segment's time", scheduleDrawing(report, plan)),
     element("p.quiet", `Slot by slot, from ${milliseconds(closeUp.from_ms)} on:`),

@@ -39,6 +39,20 @@ const TERMS = {
     "send the packets, hosts play the phones, stores hold the plans and collectors the outcomes.",
 };
 
+// What this run's video is made of.
+/** @type {"layer" | "rendition"} */
+let rung = "layer";
+
+/** @param {RunReport} report */
+function chooseTerms(report) {
+  rung = report.renditions ? "rendition" : "layer";
+}
+
+/** @param {string} text About layers, and never the user's own. */
+function inRunTerms(text) {
+  return rung === "layer" ? text : text.replace(/layer/g, rung).replace(/Layer/g, "Rendition");
+}
+
 /**
  * @param {keyof TERMS} word
  * @param {string} text As it stands in its sentence.
@@ -46,12 +60,14 @@ const TERMS = {
 function term(word, text = word) {
   const made = element("span.term", text);
   made.tabIndex = 0;
-  withTooltip(made, () => [TERMS[word]]);
+  withTooltip(made, () => [inRunTerms(TERMS[word])]);
   return made;
 }
 
 function termsCard() {
+  const unused = rung === "layer" ? "rendition" : "layer";
+  const terms = Object.entries(TERMS).filter(([word]) => word !== unused);
   return card("Terms", "A word with a dotted line under it shows its meaning when you point at it.",
-    element("dl.terms", ...Object.entries(TERMS).map(([word, meaning]) =>
-      element("div", element("dt", word), element("dd", meaning)))));
+    element("dl.terms", ...terms.map(([word, meaning]) =>
+      element("div", element("dt", word), element("dd", inRunTerms(meaning))))));
 }

@@ -40,7 +40,7 @@ function layersDrawing(report) {
   /** @type {{label: string, sign?: string, fill: string, count: (of: TimeBucket) => number}[]} */
   const kinds = [
     ...d3.range(report.layers, 0, -1).map((layer) => ({
-      label: `Layer ${layer}`,
+      label: inRunTerms(`Layer ${layer}`),
       sign: `${layer}`,
       fill: layerColour(layer, report.layers),
       count: (/** @type {TimeBucket} */ bucket) => bucket.layer_counts[layer],
@@ -141,11 +141,11 @@ function missesParts(report) {
 function timelineCard(report) {
   const stride = report.timeline[0]?.segments ?? 1;
   return card("Through the run",
-    "The phones by the highest layer that they got. The axis may start high, to show the few " +
+    `The phones by the highest ${rung} that they got. The axis may start high, to show the few ` +
       "that got less than the best." +
       (stride > 1 ? ` Each step is ${stride} segments.` : "") +
       (report.events.length === 0 ? "" : " A fault's bar is grey if it touched no phone" +
         `${report.live ? " in the results so far" : ""}.`),
-    chart("The share of phones at each layer, over time", layersDrawing(report)),
+    chart(`The share of phones at each ${rung}, over time`, layersDrawing(report)),
     ...missesParts(report));
 }
