@@ -43,7 +43,7 @@ void SegmentCost::set_worth() {
   for (std::size_t layer = 0; layer < sizes_.size(); ++layer) {
     // A stream of its own is worth what it has more than the one below.
     const double below = problem.streams() == Streams::kApart && layer > 0 ? sizes_[layer - 1] : 0;
-    const auto share = static_cast<float>((sizes_[layer] - below) / mean_bytes);
+    const auto share = static_cast<float>(std::max(sizes_[layer] - below, 0.0) / mean_bytes);
     for (std::size_t quad = 0; quad < quads; ++quad)
       worth_[layer * quads + quad] = table.weights[quad] * share;
   }
