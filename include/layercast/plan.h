@@ -46,12 +46,12 @@ class BroadcastPlan {
   // scenario's `segments` they repeat, so `keeps_promises()` holds for each whole round.
   std::vector<std::uint32_t> layer_bytes(std::uint32_t segment) const;
 
-  // Nothing unless the scenario sets `video.capped`, and some budget keeps its promises.
-  // layer_bytes() are within it. It is not proved for all other sizes, so check those below.
+  // It is not proved for all sizes, so check them below. With `video.capped`, layer_bytes() are
+  // within it. Nothing if no layer is promised, if no video fits, or with `coding.packets`.
   std::optional<EncoderCap> cap() const;
-  // These layers' bytes, scaled down alike until they are within any cap and have a certificate.
-  // A PacketEncoder accepts the result. Nothing if a hundredth of them has none. Throws
-  // std::invalid_argument unless there is a size for each of the scenario's layers.
+  // These layers' bytes, scaled down alike until they have a certificate, and are within the cap
+  // if the video is `capped`. A PacketEncoder accepts the result. Nothing if a hundredth of them
+  // has none. Throws std::invalid_argument unless each of the scenario's layers has a size.
   std::optional<std::vector<std::uint32_t>> cut_to_fit(
       const std::vector<std::uint32_t>& bytes) const;
 

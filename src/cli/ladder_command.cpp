@@ -34,7 +34,8 @@ void print_ladder(const Scenario& scenario, std::uint32_t promised_layers) {
   const LayerSizes& sizes = scenario.video.sizes.front();
   fmt::print("{}: a budget of {} carries up to\n\n  layer_kbps = [{}]\n\n", scenario.name,
              counted(scenario.budget, "slot"), fmt::join(scenario.layer_kbps(), ", "));
-  std::vector<Row> rows{{"Layer", "Encoder, for its own bytes", "Bytes in a segment"}};
+  std::vector<Row> rows{{scenario.video.renditions ? "Rendition" : "Layer",
+                         "Encoder, for its own bytes", "Bytes in a segment"}};
   for (const std::uint32_t bytes : sizes) {
     rows.push_back({std::to_string(rows.size()),
                     bytes == 0 ? "empty" : encoder_options(bytes, scenario.segment_ms),
@@ -44,8 +45,10 @@ void print_ladder(const Scenario& scenario, std::uint32_t promised_layers) {
   fmt::print(
       "\nThese limits are for every segment, and not for the mean. They keep plan_for and no "
       "more:\n`layercast plan` gives the risk that is left.\n");
-  if (promised_layers < sizes.size())
-    fmt::print("Nobody is promised a layer above {}, so those may not be sent.\n", promised_layers);
+  if (promised_layers < sizes.size()) {
+    fmt::print("Nobody is promised a {} above {}, so those may not be sent.\n",
+               scenario.video.noun(), promised_layers);
+  }
 }
 
 class LadderCommand : public Command {

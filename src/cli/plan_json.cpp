@@ -122,7 +122,8 @@ void print_plan_json(const PlanReport& report) {
                                   {"shed", shedding_json(report.peaks.shed[index])},
                                   {"traces", trace_sources(scenario.groups[index].loss)}});
   }
-  json.update(trimming_json(scenario));
+  json["cap"] = report.cap ? Json(cap_document(*report.cap)) : Json();
+  json["trimmed"] = trimmed_json(scenario);
   if (report.cheaper) {
     json["cheaper_decoding"] = {{"budget", report.cheaper->budget},
                                 {"times_faster", report.cheaper->times_faster}};

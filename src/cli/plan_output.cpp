@@ -6,6 +6,7 @@
 #include "cli/scenario_options.h"
 #include "core/base/parallel.h"
 #include "core/planner/problem.h"
+#include "core/planner/video/cap_choice.h"
 #include "results/verdict/shedding.h"
 
 namespace layercast::inline cli {
@@ -32,7 +33,7 @@ bool print_plan(const Planner& planner, const PlanOptions& options) {
         say(offers_text(report));
         if (options.compare) report.comparison = compare(planner, assessment, progress);
       },
-      [&] { report.headrooms = headroom(planner); },
+      [&] { report.cap = cap_of(planner); }, [&] { report.headrooms = headroom(planner); },
       [&] { report.video_headroom = video_headroom(planner); },
       [&] { report.peaks = peaks_of(planner); },
       [&] { report.single_mode = best_single_mode(planner); },

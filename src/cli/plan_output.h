@@ -36,6 +36,7 @@ struct PlanReport {
   bool sizes_vary;
   SegmentView shown;
   Peaks peaks;
+  std::optional<Cap> cap;
   // These two are on the channels that the phones see.
   std::optional<double> video_headroom;
   std::vector<Headroom> headrooms;

@@ -383,6 +383,12 @@ std::string headline(const PlanReport& report) {
                      every_group(scenario));
 }
 
+void print_cap(const Cap& cap) {
+  fmt::print("\nThe encoder's cap: {} in a segment, at {} for each source packet of {} bytes.\n",
+             counted(cap.slots, "slot"), fmt::join(cap.slots_per_packet, " / "),
+             fmt::join(cap.packet_bytes, " / "));
+}
+
 }  // namespace
 
 std::string budget_text(const PlanReport& report) {
@@ -431,6 +437,7 @@ void print_plan_text(const PlanReport& report) {
   print_headroom(report);
   print_sinr_headroom(report);
   print_video_headroom(report);
+  if (report.cap) print_cap(*report.cap);
   if (!report.comparison.empty()) print_comparison(report);
 }
 

@@ -80,6 +80,7 @@ def test_the_ladder_fits_and_a_higher_one_does_not(layercast: Program, tmp_path:
 @pytest.mark.skipif(not shutil.which("ffmpeg"), reason="needs the package ffmpeg")
 def test_a_real_encoder_stays_within_the_ladder(layercast: Program, tmp_path: Path) -> None:
     text = SMALL_CELL.replace("[10, 30]", "[40]").replace("segment_ms = 250", "segment_ms = 1000")
+    text = text.replace("target_layer = 2", "target_layer = 1")
     scenario = write_scenario(tmp_path, text.replace("packet_bytes = 100", "packet_bytes = 1000"))
     [most] = layercast.json("ladder", scenario)["layer_bytes"]
     [limits] = re.findall(r"-maxrate \w+ -bufsize \w+", layercast("ladder", scenario).stdout)

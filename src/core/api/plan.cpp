@@ -7,6 +7,7 @@
 
 #include "core/api/plan_state.h"
 #include "core/planner/video/cap_choice.h"
+#include "core/scenario/cap.h"
 #include "core/scenario/source.h"
 
 namespace layercast::inline api {
@@ -21,6 +22,10 @@ void BroadcastPlan::State::check_number(std::uint32_t segment) const {
       "segment {} is past {}, the last whose times can be given: number a broadcast's segments "
       "from 0, and start another with a new key before that",
       segment, last));
+}
+
+const std::optional<Cap>& BroadcastPlan::State::cap() const {
+  return known_cap.get([&] { return cap_of(planner); });
 }
 
 BroadcastPlan::BroadcastPlan(const std::filesystem::path& scenario,
@@ -47,7 +52,7 @@ std::vector<std::uint32_t> BroadcastPlan::layer_bytes(std::uint32_t segment) con
 }
 
 std::optional<EncoderCap> BroadcastPlan::cap() const {
-  const std::optional<Cap>& chosen = state_->planner.scenario().video.cap;
+  const std::optional<Cap>& chosen = state_->cap();
   if (!chosen) return std::nullopt;
   return EncoderCap{chosen->slots, chosen->slots_per_packet, chosen->packet_bytes};
 }
@@ -59,7 +64,8 @@ std::optional<std::vector<std::uint32_t>> BroadcastPlan::cut_to_fit(
     throw std::invalid_argument(
         fmt::format("there are {} sizes, but the scenario has {} layers", bytes.size(), layers));
   }
-  return certified_cut(state_->planner, bytes);
+  const bool obeys = state_->planner.scenario().video.capped && state_->cap();
+  return certified_cut(state_->planner, obeys ? cut_to_cap(*state_->cap(), bytes) : bytes);
 }
 
 std::chrono::nanoseconds BroadcastPlan::start(std::uint32_t segment) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/planner/made_once.h"
 #include "core/planner/report/assessment.h"
 #include "core/scenario/load.h"
 #include "layercast/plan.h"
@@ -17,11 +18,13 @@ struct BroadcastPlan::State {
 
   // Throws std::out_of_range if the segment's times would overflow.
   void check_number(std::uint32_t segment) const;
+  const std::optional<Cap>& cap() const;
 
   std::vector<std::string> notes;
   Planner planner;
   Assessment assessment = assess(planner);
   Timeline timeline = planner.scenario().timeline();
+  mutable MadeOnce<std::optional<Cap>> known_cap;
 };
 
 }  // namespace layercast::inline api

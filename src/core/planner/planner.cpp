@@ -34,12 +34,10 @@ Plan plan_with(const Planner& planner, RunId run, std::uint32_t segment,
 
 }  // namespace
 
-Planner::Planner(const Scenario& scenario)
-    : memory_(std::make_unique<Memory>(with_cap_chosen(scenario), FixedSpread{scenario.spread_ms},
-                                       "")) {}
+Planner::Planner(const Scenario& scenario) : memory_(memory_under_cap(scenario)) {}
 
 Planner::Planner(const Scenario& scenario, std::string_view hint)
-    : memory_(std::make_unique<Memory>(
+    : memory_(std::make_shared<Memory>(
           scenario,
           FixedSpread{scenario.spread_ms,
                       scenario.spread_ms ? std::optional(scenario.spread_edge) : std::nullopt},

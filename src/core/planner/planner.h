@@ -87,7 +87,7 @@ class Planner {
   Memory& memory() const { return *memory_; }
 
  private:
-  std::unique_ptr<Memory> memory_;
+  std::shared_ptr<Memory> memory_;
 };
 
 // Whether a run must not start: the budget is too small, and the user has not insisted on it.

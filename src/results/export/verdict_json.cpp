@@ -252,7 +252,7 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
             {"groups", groups},
             {"worst_phones", phones_json(scenario, verdict.worst.by_share)},
             {"longest_misses", phones_json(scenario, verdict.worst.by_longest_miss)}};
-  json.update(trimming_json(scenario));
+  json["trimmed"] = trimmed_json(scenario);
   json.update(incidents_json(scenario, verdict));
   return json;
 }

@@ -12,10 +12,10 @@ namespace layercast::inline results {
 // Nothing if no segment is cut.
 std::optional<std::string> trimming_note(const Scenario& scenario);
 
-// The lines that give the cap and what it cuts. None without a cap.
+// A plan's lines on what its cap may cut, and does. None without a cap.
 std::string cap_text(const Scenario& scenario);
 
-// An object of `cap` and `trimmed`, as in docs/cap.md. Both are null without a cap.
-nlohmann::ordered_json trimming_json(const Scenario& scenario);
+// As in docs/cap.md. Null without a cap.
+nlohmann::ordered_json trimmed_json(const Scenario& scenario);
 
 }  // namespace layercast::inline results

@@ -1,6 +1,7 @@
 #include "study/sweep/point_json.h"
 
 #include "core/planner/report/peaks.h"
+#include "core/planner/video/cap_choice.h"
 #include "core/scenario/cap.h"
 #include "core/scenario/source.h"
 #include "results/export/cost_json.h"
@@ -61,7 +62,8 @@ Json predictions_json(const Planner& planner, const Assessment& found) {
              {"spread_ms", scenario.spread().ms}};
   if (scenario.carrier) point.update(carrier_json(scenario, found.min_budget));
   if (const std::optional<Trimmed> trimmed = trimmed_by_cap(scenario)) {
-    point.update({{"cap_slots", scenario.video.cap->slots},
+    const std::optional<Cap> cap = cap_of(planner);
+    point.update({{"cap_slots", cap ? Json(cap->slots) : Json()},
                   {"trimmed_segments", trimmed->segments},
                   {"bytes_kept", trimmed->bytes_kept},
                   {"worst_cut", trimmed->worst_cut}});

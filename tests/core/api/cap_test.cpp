@@ -30,9 +30,10 @@ TEST(EncoderCap, UnforeseenSizesAreCutUntilTheyCanBeSent) {
   }
 }
 
-TEST(EncoderCap, NeedsACappedVideoAndASizeForEachLayer) {
+TEST(EncoderCap, AnyPlanHasOneAndCutsOnlyASizeForEachLayer) {
   const BroadcastPlan plan = small_plan();
-  EXPECT_FALSE(plan.cap().has_value());
+  EXPECT_LE(plan.cap().value().slots, plan.budget());
+  EXPECT_GT(plan.cap().value().slots, 0.7 * plan.budget());
   EXPECT_THROW(plan.cut_to_fit({100}), std::invalid_argument);
 }
 

@@ -142,8 +142,7 @@ const Planner::Memory::Search& Planner::Memory::search(const Progress& progress)
     found.leanest = least.slots() == budgets().least().slots() ? leanest() : least.certified;
     if (found.is_best_effort && found.certified && given_.budget < found.min_slots().value_or(~0U))
       found.leanest = found.certified;
-    const std::optional<CertifiedRun> cut = leanest_when_cut();
-    if (slots_of(cut).value_or(~0U) < found.min_slots().value_or(~0U)) found.leanest = cut;
+    if (std::optional<CertifiedRun> cut = leanest_when_cut()) found.leanest = std::move(cut);
     progress(kTask, 2, 2);
     return found;
   });
@@ -192,10 +191,14 @@ const std::optional<CertifiedRun>& Planner::Memory::leanest() {
   });
 }
 
+void Planner::Memory::share_most_cut(const std::shared_ptr<Memory>& cut) {
+  most_cut_.get([&] { return cut; });
+}
+
 std::optional<CertifiedRun> Planner::Memory::leanest_when_cut() {
   if (!given_.video.capped || !given_.video.cap) return std::nullopt;
   Memory& cut = *most_cut_.get(
-      [&] { return std::make_unique<Memory>(with_cap_tightened(given_), fixed_, ""); });
+      [&] { return std::make_shared<Memory>(with_cap_tightened(given_), fixed_, ""); });
   if (cut.given_.video.cap->slots >= given_.video.cap->slots) return std::nullopt;
   return cut.leanest();
 }
@@ -250,7 +253,7 @@ Allocation Planner::Memory::allocation(const LayerSizes& sizes) {
   return allocation_in(policy(), block, sizes);
 }
 
-std::optional<Allocation> Planner::Memory::certified_alone(const LayerSizes& sizes) {
+Policy Planner::Memory::policy_for_any_size() {
   Policy start = policy();
   if (search().is_best_effort) {
     // That policy has eased the promises, so only its slots are taken.
@@ -258,7 +261,12 @@ std::optional<Allocation> Planner::Memory::certified_alone(const LayerSizes& siz
     start.budget = policy().budget;
     start.most_slots = policy().most_slots;
   }
-  const std::optional<CertifiedRun> found = certified_for(sizes, with_room_for(start, sizes));
+  return start;
+}
+
+std::optional<Allocation> Planner::Memory::certified_alone(const LayerSizes& sizes) {
+  const std::optional<CertifiedRun> found =
+      certified_for(sizes, with_room_for(policy_for_any_size(), sizes));
   if (!found) return std::nullopt;
   return over_whole_budget(found->run->allocation(0), found->run->block(), given_.budget);
 }

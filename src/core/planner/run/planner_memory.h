@@ -53,6 +53,8 @@ class Planner::Memory {
 
   // Of the same scenario with `plan_for` at `promise`. This one, if that is no change.
   Memory& without_margin();
+  // Spares it the work on the same scenario under its lowest cap.
+  void share_most_cut(const std::shared_ptr<Memory>& cut);
 
   // A hint spares these searches, as long as nobody asks for them. The first two are the same
   // whatever the scenario's budget is.
@@ -70,6 +72,8 @@ class Planner::Memory {
 
   bool foresaw(const LayerSizes& sizes) const;
   Allocation allocation(const LayerSizes& sizes);
+  // The policy, with any promises that it has eased back in force.
+  Policy policy_for_any_size();
   // With which these sizes keep the promises by themselves.
   std::optional<Allocation> certified_alone(const LayerSizes& sizes);
 
@@ -93,7 +97,7 @@ class Planner::Memory {
   Problem problem_;
   std::optional<Decision> hinted_;
   MadeOnce<std::unique_ptr<Memory>> without_margin_;
-  MadeOnce<std::unique_ptr<Memory>> most_cut_;
+  MadeOnce<std::shared_ptr<Memory>> most_cut_;
   // For each segment, and for the run's mean.
   std::array<MadeOnce<std::vector<SmallestBudget>>, 2> smallest_;
   MadeOnce<std::optional<CertifiedRun>> leanest_;

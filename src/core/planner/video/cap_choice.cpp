@@ -1,104 +1,136 @@
 #include "core/planner/video/cap_choice.h"
 
 #include <algorithm>
-#include <cmath>
+#include <map>
 #include <utility>
 
 #include "core/planner/probability/run_risk.h"
 #include "core/planner/report/prediction.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/planner_memory.h"
-#include "core/planner/video/ladder.h"
+#include "core/planner/video/cap_estimate.h"
 #include "core/scenario/cap.h"
 #include "core/scenario/limits.h"
 
 namespace layercast::inline planner {
 namespace {
 
-// The tables' rates, scaled so that the mean segment weighs as much as its smallest budget.
-std::optional<Cap> weights_for(const Scenario& scenario) {
-  // They are printed in full.
-  constexpr double kThousandths = 1000;
-  Planner::Memory steady(at_mean_sizes(scenario), {scenario.spread_ms}, "");
-  const SmallestBudget least = steady.budgets().least();
-  const Tables& tables = *least.policy.tables;
-  const LayerSizes& mean = steady.problem().mean_sizes();
-  if (!least.certified || tables.need(mean) == 0) return std::nullopt;
-  const double scale = least.policy.budget / tables.need(mean);
-  Cap cap;
-  for (std::size_t layer = 0; layer < mean.size(); ++layer) {
-    const std::uint8_t mode = tables.leanest_mode(mean, layer);
-    const double rate = steady.problem().is_promised(layer) ? tables.rates(layer, mode).ample : 0;
-    cap.slots_per_packet.push_back(std::ceil(kThousandths * scale * rate) / kThousandths);
-    cap.packet_bytes.push_back(scenario.packet_bytes_in(mode));
-  }
-  return cap;
-}
+using MemoryPointer = std::shared_ptr<Planner::Memory>;
 
 // A run that has no certificate counts as sure to miss.
-double risk_in_budget(const Scenario& scenario) {
-  Planner::Memory memory(scenario, {scenario.spread_ms}, "");
+double risk_of(Planner::Memory& memory) {
   const std::optional<CertifiedRun>& found = memory.search().certified;
   return found ? predict(memory.assumed(), *found->run, found->findings).risk : 1;
 }
 
-// A low risk goes before the bitrate, so the cap falls as far as that takes, while it helps.
-std::uint32_t slots_at_low_risk(Scenario scenario, std::uint32_t lowest, std::uint32_t grain) {
-  constexpr double kHardlyMore = 1.25;
-  const std::uint32_t highest = scenario.video.cap->slots;
-  if (highest == lowest) return highest;
-  const auto risk_at = [&](std::uint32_t slots) {
+// Tries the caps above the lowest, and keeps the work on each.
+class CapSearch {
+ public:
+  explicit CapSearch(const MemoryPointer& lowest)
+      : scenario_(lowest->given()),
+        lowest_(scenario_.video.cap->slots),
+        uncut_(std::max(lowest_, slots_that_cut_nothing(scenario_))),
+        tried_{{lowest_, lowest}} {}
+
+  MemoryPointer best() { return at(at_low_risk(highest())); }
+
+ private:
+  // A video that is cut comes up to the budget, so it keeps the spread that needs least.
+  const MemoryPointer& at(std::uint32_t slots) {
+    MemoryPointer& memory = tried_[slots];
+    if (memory) return memory;
+    Scenario scenario = scenario_;
     scenario.video.cap->slots = slots;
-    return risk_in_budget(scenario);
-  };
-  const double at_highest = risk_at(highest);
-  if (at_highest <= kAcceptedRisk) return highest;
-  const double accepted = std::max(kAcceptedRisk, kHardlyMore * risk_at(lowest));
-  const auto is_accepted = [&](double risk) { return risk <= accepted && risk < 1; };
-  if (is_accepted(at_highest)) return highest;
-  return last_for_which(
-      lowest, highest, [&](std::int64_t slots) { return is_accepted(risk_at(slots)); }, grain);
-}
+    const FixedSpread spread{slots < uncut_ ? least().policy.tables->order().spread.ms
+                                            : scenario.spread_ms};
+    memory = std::make_shared<Planner::Memory>(scenario, spread, "");
+    memory->share_most_cut(tried_[lowest_]);
+    return memory;
+  }
+
+  SmallestBudget least() { return tried_[lowest_]->budgets().least(); }
+  bool has_room(std::uint32_t slots) { return at(slots)->has_room(scenario_.shed_peaks); }
+  std::uint32_t grain() const { return 1 + scenario_.budget / kParts; }
+
+  std::uint32_t highest() {
+    // No weights are so wrong that more would fit.
+    constexpr double kOutOfReach = 1.3;
+    const SmallestBudget needed = least();
+    const std::uint32_t budget = scenario_.budget;
+    if (!needed.fits(budget)) return lowest_;
+    const double in_proportion = 1.0 * lowest_ * budget / needed.policy.budget;
+    if (uncut_ < kOutOfReach * in_proportion && has_room(uncut_)) return uncut_;
+    const std::uint32_t most = std::clamp(
+        slots_for_cap(*scenario_.video.cap, needed.policy.at_budget(budget)), lowest_, uncut_);
+    const auto fits_without = [&](std::int64_t slots) { return has_room(most - slots); };
+    return most -
+           first_enough(0, 0, most - lowest_, fits_without, grain()).value_or(most - lowest_);
+  }
+
+  // A low risk goes before the bitrate, so the cap falls as far as that takes, while it helps.
+  std::uint32_t at_low_risk(std::uint32_t highest) {
+    constexpr double kHardlyMore = 1.25;
+    if (highest == lowest_) return highest;
+    const double at_highest = risk_of(*at(highest));
+    if (at_highest <= kAcceptedRisk) return highest;
+    const double accepted = std::max(kAcceptedRisk, kHardlyMore * risk_of(*at(lowest_)));
+    const auto is_accepted = [&](double risk) { return risk <= accepted && risk < 1; };
+    if (is_accepted(at_highest)) return highest;
+    const auto holds = [&](std::int64_t slots) { return is_accepted(risk_of(*at(slots))); };
+    return last_for_which(lowest_, highest, holds, grain());
+  }
+
+  static constexpr std::uint32_t kParts = 200;
+
+  const Scenario& scenario_;
+  const std::uint32_t lowest_;
+  const std::uint32_t uncut_;
+  std::map<std::uint32_t, MemoryPointer> tried_;
+};
 
 }  // namespace
 
 Scenario with_lowest_cap(Scenario scenario) {
-  if (scenario.video.capped) scenario.video.cap = weights_for(scenario);
+  if (!scenario.video.capped) return scenario;
+  scenario.video.cap.reset();
+  Scenario uncut = as_assumed(scenario);
+  uncut.coding.bearers = Bearers::kFree;
+  const Problem problem(uncut);
+  if (problem.promises().empty()) return scenario;
+  const SlotOrder order{{widest_spread_ms(problem, {uncut.spread_ms})},
+                        Profile::even(problem.layers())};
+  Policy peak = first_policy(problem, order).for_neediest();
+  peak = peak.at_budget(peak.slots_needed_by(peak.strata().front().sizes));
+  scenario.video.cap = weighed_cap(calibrated(peak, true), peak.budget);
   return with_cap_tightened(std::move(scenario));
 }
 
-Scenario with_cap_chosen(Scenario scenario) {
-  constexpr std::uint32_t kParts = 400;
-  if (scenario.video.cap) return scenario;
-  scenario = with_lowest_cap(std::move(scenario));
-  if (!scenario.video.cap) return scenario;
-  Cap& cap = *scenario.video.cap;
-  const std::uint32_t lowest = cap.slots;
-  const std::uint32_t uncut = std::max(lowest, slots_that_cut_nothing(scenario));
-  const auto fits_without = [&](std::int64_t slots) {
-    cap.slots = uncut - slots;
-    return has_room_for(scenario);
-  };
-  const std::uint32_t grain = 1 + scenario.budget / kParts;
-  const std::optional<std::uint32_t> cut =
-      first_enough(std::int64_t{uncut} - scenario.budget, 0, uncut - lowest, fits_without, grain);
-  cap.slots = cut ? uncut - *cut : lowest;
-  cap.slots = slots_at_low_risk(scenario, lowest, grain);
-  if (!cut || cap.slots < uncut) return scenario;
-  // No segment of the run comes up to the budget, but a live encoder's may.
-  if (const std::optional<LayerSizes> ladder = highest_ladder(scenario))
-    cap.slots = std::max(uncut, weighted_slots(cap, *ladder));
-  return scenario;
+MemoryPointer memory_under_cap(const Scenario& scenario) {
+  const bool is_chosen = scenario.video.cap.has_value();
+  const auto memory = std::make_shared<Planner::Memory>(
+      is_chosen ? scenario : with_lowest_cap(scenario), FixedSpread{scenario.spread_ms}, "");
+  return is_chosen || !memory->given().video.cap ? memory : CapSearch(memory).best();
+}
+
+std::optional<Cap> cap_of(const Planner& planner) {
+  Scenario scenario = planner.scenario();
+  if (trimmed_by_cap(scenario).value_or(Trimmed()).segments > 0) return scenario.video.cap;
+  const Policy policy = planner.memory().policy_for_any_size();
+  if (policy.terms.empty() || policy.has_own_packets) return std::nullopt;
+  Cap& cap = scenario.video.cap.emplace(weighed_cap(policy, policy.used_slots()));
+  cap.slots = slots_for_cap(cap, policy);
+  if (cap.slots == 0) return std::nullopt;
+  if (scenario.video.capped) cap.slots = std::max(cap.slots, slots_that_cut_nothing(scenario));
+  return cap;
 }
 
 std::optional<LayerSizes> certified_cut(const Planner& planner, const LayerSizes& sizes) {
   constexpr std::uint64_t kPercent = 100;
   Planner::Memory& memory = planner.memory();
   const Scenario& scenario = memory.given();
-  const LayerSizes capped = scenario.video.cap ? cut_to_cap(*scenario.video.cap, sizes) : sizes;
   const auto cut_by = [&](std::uint64_t percent) {
-    const std::uint64_t largest = std::ranges::max(capped);
-    return with_largest_layer(capped, largest - largest * percent / kPercent);
+    const std::uint64_t largest = std::ranges::max(sizes);
+    return with_largest_layer(sizes, largest - largest * percent / kPercent);
   };
   const auto is_certified = [&](std::int64_t percent) {
     const LayerSizes left = cut_by(percent);

@@ -42,7 +42,7 @@ TEST(CapChoice, ALargerBudgetCutsLessAndHasTheSameSmallestBudget) {
   EXPECT_EQ(trimmed_by_cap(tight.scenario()).value().segments, 1U);
   EXPECT_GT(trimmed_by_cap(tight.scenario()).value().bytes_kept, 0.96);
   EXPECT_EQ(trimmed_by_cap(ample.scenario()).value().segments, 0U);
-  EXPECT_GT(ample.scenario().video.cap->slots, slots_that_cut_nothing(ample.scenario()));
+  EXPECT_GT(cap_of(ample).value().slots, slots_that_cut_nothing(ample.scenario()));
   EXPECT_EQ(assess(tight).min_budget, min_budget(capped_peak(1)));
 }
 

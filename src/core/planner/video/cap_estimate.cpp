@@ -1,0 +1,98 @@
+#include "core/planner/video/cap_estimate.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/base/parallel.h"
+#include "core/planner/run/attempts.h"
+#include "core/planner/run/bisection.h"
+#include "core/planner/run/prices.h"
+#include "core/scenario/limits.h"
+
+namespace layercast::inline planner {
+namespace {
+
+// For one segment that is to keep the promises, and nothing else.
+Policy lean_for(const LayerSizes& sizes, const Policy& policy) {
+  Policy lean{.tables = policy.tables,
+              .budget = policy.budget,
+              .most_slots = policy.most_slots,
+              .terms = policy.terms};
+  lean = lean.for_only(sizes);
+  for (Terms& terms : lean.terms) terms.price = 1 / terms.aim;
+  return lean;
+}
+
+std::uint32_t whole_packets(double packets) {
+  return static_cast<std::uint32_t>(std::clamp<double>(packets, 1, kMaxLayerPackets));
+}
+
+// Each layer that has a weight gets as many of the slots.
+LayerSizes centre_of(const Cap& cap, double slots) {
+  const std::vector<double>& weights = cap.slots_per_packet;
+  auto layers_left = std::ssize(weights) - std::ranges::count(weights, 0.0);
+  LayerSizes sizes(weights.size());
+  for (std::size_t layer = 0; layer < sizes.size(); ++layer) {
+    if (weights[layer] == 0) continue;
+    const std::uint32_t packets = whole_packets(slots / layers_left-- / weights[layer]);
+    sizes[layer] = packets * cap.packet_bytes[layer];
+    slots -= packets * weights[layer];
+  }
+  return sizes;
+}
+
+}  // namespace
+
+Cap weighed_cap(const Policy& policy, std::uint32_t slots) {
+  // The weights are printed in full.
+  constexpr double kThousandths = 1000;
+  constexpr double kFewestPackets = 16;
+  const Problem& problem = policy.problem();
+  // A layer that has all the slots has them evenly, whatever the profile says.
+  SlotOrder order = policy.tables->order();
+  order.profile.densities = Profile::even(problem.layers()).densities;
+  order.budget = slots;
+  Policy even = policy.with_order(std::move(order));
+  even.budget = slots;
+  even.most_slots = ~0U;
+  const Tables& tables = *even.tables;
+
+  Cap cap{.slots_per_packet = std::vector<double>(problem.layers())};
+  const LayerSizes large(problem.layers(), slots * problem.scenario().packet_bytes);
+  for (std::size_t layer = 0; layer < problem.layers(); ++layer)
+    cap.packet_bytes.push_back(
+        problem.scenario().packet_bytes_in(tables.leanest_mode(large, layer)));
+  in_parallel(problem.layers(), threads_for(slots), [&](std::size_t layer) {
+    if (!problem.is_promised(layer)) return;
+    LayerSizes corner(problem.layers(), 1);
+    corner[layer] = 0;
+    const double others = tables.need(corner);
+    const double usual = tables.rates(layer, tables.leanest_mode(large, layer)).ample;
+    const std::uint32_t packets = whole_packets(std::max(slots / usual, kFewestPackets));
+    corner[layer] = packets * cap.packet_bytes[layer];
+    const std::optional<Policy> enough = fewest_slots(calibrated(lean_for(corner, even)));
+    const double rate = enough ? std::max((enough->budget - others) / packets, 1.0) : usual;
+    cap.slots_per_packet[layer] = std::ceil(kThousandths * rate) / kThousandths;
+  });
+  return cap;
+}
+
+std::uint32_t slots_for_cap(const Cap& cap, const Policy& policy) {
+  constexpr std::uint32_t kParts = 200;
+  // The corners are not certified, so they get some slack.
+  constexpr double kMostOfTheSlots = 0.99;
+  const auto most = static_cast<std::uint32_t>(kMostOfTheSlots * policy.used_slots());
+  const auto without = [&](std::int64_t cut) {
+    return lean_for(centre_of(cap, most - cut), policy);
+  };
+  const auto least_cut = [&](std::int64_t from, const auto& is_enough) {
+    return first_enough(from, from, most, is_enough, 1 + most / kParts).value_or(most);
+  };
+  const std::uint32_t likely =
+      least_cut(0, [&](std::int64_t cut) { return seems_enough(without(cut)); });
+  return most - least_cut(likely, [&](std::int64_t cut) {
+           return certified(without(cut), Effort::kUsual).has_value();
+         });
+}
+
+}  // namespace layercast::inline planner
