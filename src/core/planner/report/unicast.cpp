@@ -43,8 +43,10 @@ void add_links(const Scenario& scenario, const Group& group, std::vector<Unicast
 }
 
 double slots_on(const UnicastLink& link, const Scenario& scenario, const LayerSizes& sizes) {
-  const double layered = std::accumulate(sizes.begin(), sizes.begin() + link.target_layer, 0.0);
-  const double bytes = layered / (1 + scenario.video.layering_overhead);
+  const Video& video = scenario.video;
+  const double bytes = std::accumulate(sizes.begin() + video.first_needed_for(link.target_layer),
+                                       sizes.begin() + link.target_layer, 0.0) /
+                       (video.renditions ? 1 : 1 + video.layering_overhead);
   if (bytes == 0) return 0;
   double slots = std::numeric_limits<double>::infinity();
   for (std::size_t mode = 0; mode < link.arrivals.size(); ++mode) {

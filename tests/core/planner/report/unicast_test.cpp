@@ -36,6 +36,20 @@ TEST(Unicast, IsSparedTheLayeringOverhead) {
   EXPECT_NEAR(slots_per_phone(scenario), 40, 1e-6);
 }
 
+TEST(Unicast, SendsOnlyTheRenditionThatIsWanted) {
+  Scenario scenario = one_group({20, 30}, independent(0), 100);
+  scenario.video.layering_overhead = 0.25;
+  scenario.video.renditions = true;
+  EXPECT_NEAR(slots_per_phone(scenario), 30, 1e-6);
+}
+
+TEST(Unicast, SendsWhatTheCapLeavesOfAPeak) {
+  Scenario scenario = one_group({10}, independent(0), 100);
+  scenario.video.sizes.push_back({1600});
+  scenario.video.cap = Cap{.slots = 80, .slots_per_packet = {2}, .packet_bytes = {16}};
+  EXPECT_NEAR(slots_per_phone(scenario), 40, 1e-6);
+}
+
 TEST(Unicast, GivesEachPhoneItsBestMode) {
   LossModel loss = independent(0);
   loss.modes.resize(2);
