@@ -8,7 +8,9 @@
 namespace layercast::inline planner {
 
 // smallest_budgets() for a problem that lacks_bearers(). Each layer gets the mode that it has in
-// the neediest segment at the smallest budget with free modes. The budget is then sought again in
+// the neediest segment at the smallest budget with free modes. On a carrier, one that nobody is
+// promised gets the mode that gives most bitrate in all the carrier's slots. Neither depends on
+// `budget`, so the smallest budget does not. It is then sought again in
 // those modes alone, so the choice only steers, and every policy returned is bound to it.
 std::vector<SmallestBudget> on_fixed_bearers(const Problem& problem, const BudgetRequest& request);
 
