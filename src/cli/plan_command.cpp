@@ -45,7 +45,7 @@ class PlanCommand : public Command {
     }
     if (seats_) check_seats_file(*seats_, scenario);
     const Planner planner(scenario);
-    if (print_plan(planner, asked_)) return ExitStatus::kBudgetTooSmall;
+    if (print_plan(planner, scenario_.request(), asked_)) return ExitStatus::kBudgetTooSmall;
     if (seats_) write_file(*seats_, seats_csv(planner));
     return ExitStatus::kSuccess;
   }

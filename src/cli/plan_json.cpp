@@ -138,6 +138,12 @@ void print_plan_json(const PlanReport& report) {
                            {"groups", groups_json(scenario, truth->groups)}};
   }
   if (report.alternatives) json["would_fit"] = alternatives_json(*report.alternatives);
+  if (report.alternatives && scenario.carrier && scenario.carrier->is_standard) {
+    json["would_fit"].update(
+        {{"subframes", or_null(report.larger.subframes)}, {"mhz", or_null(report.larger.mhz)}});
+  }
+  for (std::size_t layer = 0; layer < report.seat_shares.size(); ++layer)
+    json["layers"][layer]["seat_share"] = report.seat_shares[layer];
   json.update(carrier_json(scenario, assessment.min_budget));
   if (!report.comparison.empty()) json["compare"] = rivals_json(scenario, report.comparison);
   for (const Comparison& row : report.comparison) {

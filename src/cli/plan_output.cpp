@@ -6,12 +6,14 @@
 #include "cli/scenario_options.h"
 #include "core/base/parallel.h"
 #include "core/planner/problem.h"
+#include "core/planner/report/seat_layers.h"
 #include "core/planner/video/cap_choice.h"
 #include "results/verdict/shedding.h"
 
 namespace layercast::inline cli {
 
-bool print_plan(const Planner& planner, const PlanOptions& options) {
+bool print_plan(const Planner& planner, const ScenarioRequest& request,
+                const PlanOptions& options) {
   const Progress progress = progress_line();
   PlanReport report{.assessment = assess(planner, progress),
                     .scenario = planner.scenario(),
@@ -28,14 +30,16 @@ bool print_plan(const Planner& planner, const PlanOptions& options) {
   side_by_side(
       threads_for(assessment.used_slots),
       [&] {
-        if (!assessment.feasible)
+        if (!assessment.feasible) {
           report.alternatives = what_would_fit(planner, assessment, progress);
+          report.larger = larger_carrier(report.scenario, assessment, request);
+        }
         say(offers_text(report));
         if (options.compare) report.comparison = compare(planner, assessment, progress);
       },
       [&] { report.cap = cap_of(planner); }, [&] { report.headrooms = headroom(planner); },
       [&] { report.video_headroom = video_headroom(planner); },
-      [&] { report.peaks = peaks_of(planner); },
+      [&] { report.seat_shares = seat_shares(planner); }, [&] { report.peaks = peaks_of(planner); },
       [&] { report.single_mode = best_single_mode(planner); },
       [&] { report.cheaper = cheaper_decoding(planner, assessment); });
   report.shown = options.segment ? view_of(planner, *options.segment) : assessment.limiting;

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "cli/larger_carrier.h"
 #include "core/planner/report/advice.h"
 #include "core/planner/report/alternatives.h"
 #include "core/planner/report/assessment.h"
@@ -25,8 +26,8 @@ struct PlanOptions {
 
 // On standard output, with progress on standard error. Whether the budget is enough comes first,
 // before any search for what else would fit. With `json`, only a refusal says that, on standard
-// error. Returns whether it is a refusal.
-bool print_plan(const Planner& planner, const PlanOptions& options);
+// error. Returns whether it is a refusal. `request` is what gave the planner's scenario.
+bool print_plan(const Planner& planner, const ScenarioRequest& request, const PlanOptions& options);
 
 struct PlanReport {
   bool refused() const { return is_refused(scenario, assessment); }
@@ -37,13 +38,15 @@ struct PlanReport {
   SegmentView shown;
   Peaks peaks;
   std::optional<Cap> cap;
-  // These two are on the channels that the phones see.
+  // These three are on the channels that the phones see.
   std::optional<double> video_headroom;
   std::vector<Headroom> headrooms;
+  std::vector<double> seat_shares;
   std::optional<CheaperDecoding> cheaper;
   std::optional<SingleMode> single_mode;
   // Only if the budget, or the user's own packets, are too few.
   std::optional<Alternatives> alternatives;
+  LargerCarrier larger;
   std::vector<Comparison> comparison;
 };
 

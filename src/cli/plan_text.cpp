@@ -31,14 +31,6 @@ std::string chance_text(const Group& group, double chance, Certainty certainty) 
   return fmt::format("{} {:7}", percent(chance), name_of(certainty));
 }
 
-std::string code_text(const LayerCode& code) {
-  if (code.shuffled)
-    return fmt::format("XOR rows of {}, {}", code.weight, counted(code.globals, "dense row"));
-  return fmt::format("{}, {}, GF({})", code.copies == 0 ? "plain" : "systematic",
-                     code.density == 1 ? "dense" : fmt::format("density {}", code.density),
-                     static_cast<int>(code.field));
-}
-
 std::string aim_text(const Scenario& scenario) {
   if (scenario.protect == Protect::kWorstPhone) return exact_percent(scenario.plan_for);
   return fmt::format("{} of each group's outcomes", exact_percent(scenario.promise));
@@ -59,11 +51,11 @@ std::string mhz_text(std::optional<double> mhz) {
   return *mhz < 100 ? fmt::format("{:.3g}", *mhz) : rounded(*mhz);
 }
 
-std::string carrier_text(const Scenario& scenario, std::optional<std::uint32_t> slots) {
-  if (!scenario.carrier || !slots) return "";
+std::string carrier_text(const Scenario& scenario, std::uint32_t slots) {
   const std::optional<double> mhz = scenario.mhz(slots);
-  return fmt::format("That is {} of the carrier{}.\n", share_text(scenario.carrier_share(slots)),
-                     mhz ? fmt::format(", or {} MHz", mhz_text(mhz)) : "");
+  return fmt::format("{} ({}{} of the carrier)", counted(slots, "slot"),
+                     mhz ? mhz_text(mhz) + " MHz, " : "",
+                     share_text(scenario.carrier_share(slots)));
 }
 
 std::string needs_text(const PlanReport& report) {
@@ -75,13 +67,15 @@ std::string needs_text(const PlanReport& report) {
                                       slots_text(assessment.peak_budget),
                                       assessment.limiting.segment, aim_text(scenario))
                         : "";
-  return fmt::format(
-             "Smallest budget: {} for {}, set by {}.\n{}Without the margin: {} for {}.\n",
-             slots_text(assessment.min_budget,
-                        slots_have_one_rate(scenario) ? assessment.min_budget_kbps : std::nullopt),
-             aim_text(scenario), assessment.limiting_group,
-             carrier_text(scenario, assessment.min_budget),
-             slots_text(assessment.min_budget_at_promise), exact_percent(scenario.promise)) +
+  return fmt::format("Smallest budget: {} for {}, set by {}.\nWithout the margin: {} for {}.\n",
+                     scenario.carrier && assessment.min_budget
+                         ? carrier_text(scenario, *assessment.min_budget)
+                         : slots_text(assessment.min_budget, slots_have_one_rate(scenario)
+                                                                 ? assessment.min_budget_kbps
+                                                                 : std::nullopt),
+                     aim_text(scenario), assessment.limiting_group,
+                     slots_text(assessment.min_budget_at_promise),
+                     exact_percent(scenario.promise)) +
          peak;
 }
 
@@ -106,13 +100,22 @@ std::string obstacle_text(const PlanReport& report) {
         "The trace of {} is too short, or its outages too long, to show such a promise kept.\n",
         assessment.limiting_group);
   }
+  std::string seat;
+  for (const Group& group : scenario.groups) {
+    const std::optional<RadioLink> radio = group.assumed.value_or(group.loss).radio;
+    if (!radio || group.name != assessment.limiting_group) continue;
+    seat = fmt::format(
+        "The worst covered seat of {} has {:.1f} dB, and the sturdiest mode "
+        "needs {:.1f} dB before any fading, drift or other loss.\n",
+        group.name, radio->seats->at(group.coverage), std::ranges::min(radio->thresholds_db));
+  }
   return "No budget is enough. Where one fade can outlast a segment and its spread, only longer "
          "segments or a "
-         "longer deadline help.\n";
+         "longer deadline help.\n" +
+         seat;
 }
 
-// Nothing for more than a standard carrier has. More subframes would move the slots in time, so
-// that no certificate holds for them.
+// Nothing for more than a standard carrier has.
 std::optional<std::string> budget_offer(const Scenario& scenario, std::uint32_t slots) {
   std::string offer = fmt::format("budget = {}", slots);
   if (scenario.carrier && slots > scenario.most_slots()) {
@@ -130,6 +133,11 @@ std::vector<std::string> remedies(const PlanReport& report, const Alternatives& 
   if (assessment.min_budget) {
     if (const auto offer = budget_offer(scenario, *assessment.min_budget)) lines.push_back(*offer);
   }
+  const LargerCarrier& larger = report.larger;
+  const char* const all_slots = larger.has_budget ? ", without budget" : "";
+  if (larger.subframes)
+    lines.push_back(fmt::format("carrier.subframes = {}{}", *larger.subframes, all_slots));
+  if (larger.mhz) lines.push_back(fmt::format("carrier.mhz = {}{}", *larger.mhz, all_slots));
   if (alternatives.capped) {
     lines.push_back(
         fmt::format("video.capped = true, which cuts the peaks and keeps at least {} of the bytes",
@@ -208,17 +216,23 @@ void print_layers(const PlanReport& report) {
                    : "");
   }
   const std::vector<Mode>& modes = report.scenario.modes;
-  std::vector<Row> rows{{"Layer", "Code", "Source packets", "Packets", "FEC overhead"}};
+  std::vector<Row> rows{{"Layer", "Source packets", "Packets", "FEC overhead"}};
   if (report.scenario.video.renditions) rows.back().front() = "Rendition";
   if (!modes.empty()) rows.back().insert(rows.back().begin() + 1, "Mode");
+  if (!report.seat_shares.empty()) rows.back().emplace_back("Seats");
   for (const LayerAllocation& layer : shown.allocation.layers) {
-    rows.push_back({std::to_string(rows.size()),
-                    layer.packets == 0 ? "not sent" : code_text(layer.code),
-                    with_commas(layer.source_packets), with_commas(layer.packets),
+    rows.push_back({std::to_string(rows.size()), with_commas(layer.source_packets),
+                    layer.packets == 0 ? "not sent" : with_commas(layer.packets),
                     share_text(fec_overhead(layer))});
     if (!modes.empty()) rows.back().insert(rows.back().begin() + 1, modes[layer.mode].name);
+    if (!report.seat_shares.empty())
+      rows.back().push_back(percent(report.seat_shares[rows.size() - 2]));
   }
-  print_table(rows, modes.empty() ? 2 : 3);
+  print_table(rows, modes.empty() ? 1 : 2);
+  if (!report.seat_shares.empty()) {
+    fmt::print("Seats: of all that have sinr_db, those that keep the {} {} of the time.\n",
+               report.scenario.video.noun(), exact_percent(report.scenario.promise));
+  }
   if (report.cheaper) {
     fmt::print("With budget = {}, phones would decode about {:.1f} times as fast.\n",
                report.cheaper->budget, report.cheaper->times_faster);
@@ -363,6 +377,7 @@ void print_comparison(const PlanReport& report) {
 }
 
 std::string given_budget_text(const Scenario& scenario, const Assessment& assessment) {
+  if (scenario.carrier) return carrier_text(scenario, scenario.budget);
   const std::optional<double> kbps =
       slots_have_one_rate(scenario) ? std::optional(assessment.air_kbps) : std::nullopt;
   if (assessment.used_slots >= scenario.budget) return slots_text(scenario.budget, kbps);
@@ -412,11 +427,11 @@ void print_plan_text(const PlanReport& report) {
   const Assessment& assessment = report.assessment;
   fmt::print("\n");
   const bool is_frozen = report.scenario.assumption == Assumption::kFrozen;
+  print_layers(report);
+  fmt::print("\n");
   print_broadcast(report);
   fmt::print("\n");
   if (report.sizes_vary && !assessment.limiting_group.empty()) print_peaks(report);
-  print_layers(report);
-  fmt::print("\n");
   if (report.sizes_vary) fmt::print("Over the whole run:\n");
   if (assessment.with_bursts)
     fmt::print("{}:\n", is_frozen ? "On the file's channels" : "If losses were independent");

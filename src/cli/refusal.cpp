@@ -8,8 +8,8 @@
 
 namespace layercast::inline cli {
 
-bool refuse_small_budget(const Planner& planner, bool json) {
-  if (must_refuse(planner, progress_line())) return print_plan(planner, {.json = json});
+bool refuse_small_budget(const Planner& planner, const ScenarioRequest& request, bool json) {
+  if (must_refuse(planner, progress_line())) return print_plan(planner, request, {.json = json});
   if (const auto note = shedding_note(planner.scenario(), peaks_of(planner).shed))
     print_notes({*note});
   if (const auto note = trimming_note(planner.scenario())) print_notes({*note});

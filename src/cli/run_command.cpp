@@ -101,7 +101,8 @@ class RunCommand : public Command {
 
   ExitStatus run_here(const Scenario& scenario) {
     const Planner planner(scenario);
-    if (refuse_small_budget(planner, json_)) return ExitStatus::kBudgetTooSmall;
+    if (refuse_small_budget(planner, scenario_.request(), json_))
+      return ExitStatus::kBudgetTooSmall;
 
     const Sizing sizing = size_for(this_machine(), planner, choice_);
     if (sizing.phones_that_fit < scenario.phones() && !force_) {
@@ -146,7 +147,8 @@ class RunCommand : public Command {
     allow_links_to(3 * layout.nodes.size());  // For status, time and faults.
     refuse_crowded_store(cluster);
     std::optional<Planner> planner(std::in_place, scenario);
-    if (refuse_small_budget(*planner, json_)) return ExitStatus::kBudgetTooSmall;
+    if (refuse_small_budget(*planner, scenario_.request(), json_))
+      return ExitStatus::kBudgetTooSmall;
 
     const std::uint32_t receivers = choice_.receivers_per_host.value_or(kClusterReceiversPerHost);
     RunSettings draft = settings_for(*planner, layout, receivers);
@@ -162,7 +164,8 @@ class RunCommand : public Command {
                           {.phones_that_fit = dealing.phones_that_fit,
                            .limit = dealing.limit,
                            .remedy = "faster hosts, a smaller spread_ms or a longer deadline_ms"}));
-        if (refuse_small_budget(*planner, json_)) return ExitStatus::kBudgetTooSmall;
+        if (refuse_small_budget(*planner, scenario_.request(), json_))
+          return ExitStatus::kBudgetTooSmall;
         draft = settings_for(*planner, layout, receivers);
         continue;
       }

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "cli/command.h"
+#include "core/scenario/file/input_files.h"
 #include "core/scenario/load.h"
 
 namespace layercast::inline cli {
@@ -21,7 +23,8 @@ class ScenarioOptions {
   std::vector<std::string> given() const;
 
  private:
-  ScenarioRequest request_;
+  // Whoever loads it again gets the same files, though they may be pipes.
+  ScenarioRequest request_{.inputs = std::make_shared<InputFiles>()};
 };
 
 void print_notes(const std::vector<std::string>& notes);

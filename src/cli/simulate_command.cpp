@@ -28,7 +28,8 @@ class SimulateCommand : public Command {
     kernel_name();
     RunDirectory::refuse_if_taken(out_);
     const Planner planner(scenario_.load());
-    if (refuse_small_budget(planner, json_)) return ExitStatus::kBudgetTooSmall;
+    if (refuse_small_budget(planner, scenario_.request(), json_))
+      return ExitStatus::kBudgetTooSmall;
 
     RunDirectory run = RunDirectory::create(out_, {.id = random_id(),
                                                    .scenario = planner.scenario(),

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/scenario/source.h"
+#include "results/export/cost_json.h"
 #include "results/export/verdict_json.h"
 #include "web/page.h"
 #include "web/report_plan.h"
@@ -28,7 +29,9 @@ Json bucket_json(const Scenario& scenario, const TimeBucket& bucket) {
 Json bands_json(const Scenario& scenario, const GroupTally& group) {
   Json list = Json::array();
   for (const BandTally& band : group.bands) {
-    if (band.counts.present() > 0) list.push_back(band_json(scenario, band));
+    if (band.counts.present() == 0) continue;
+    list.push_back(band_json(scenario, band));
+    if (scenario.groups[band.group].loss.radio) list.back()["sinr_db"] = band.mean_sinr_db;
   }
   return list;
 }
@@ -107,6 +110,7 @@ Json ReportData::of(const Verdict& verdict) {
   data["seed"] = std::to_string(scenario.seed);
   data["video_kbps"] = video_kbps(scenario);
   data["budget"] = scenario.budget;
+  data["carrier"] = scenario.carrier ? carrier_json(scenario, scenario.budget) : Json();
   data["own_packets"] = !scenario.coding.packets.empty();
   data["misinformed"] = scenario.assumption != Assumption::kNone;
   if (extent_ == Extent::kSoFar) {
@@ -122,6 +126,7 @@ Json ReportData::of(const Verdict& verdict) {
   }
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     data["groups"][index]["bands"] = bands_json(scenario, verdict.totals.groups[index]);
+    data["groups"][index]["has_sinr"] = scenario.groups[index].loss.radio.has_value();
     data["groups"][index]["corrupted"] = verdict.totals.groups[index].judged.misses.corrupted;
     if (plan) data["groups"][index].update(predictions_[index]);
   }

@@ -2,6 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "results/export/cost_json.h"
+#include "results/export/json.h"
+
 namespace layercast::inline web {
 namespace {
 
@@ -76,6 +79,7 @@ Json close_up_json(const Timeline& timeline, const BlockSpan& block) {
 Json layer_json(const Scenario& scenario, const LayerAllocation& layer, std::uint32_t bytes) {
   return {{"source_packets", layer.source_packets},
           {"packets", layer.packets},
+          {"fec_overhead", or_null(fec_overhead(layer))},
           {"copies", layer.code.copies},
           {"density", layer.code.density},
           {"field", layer.code.field},

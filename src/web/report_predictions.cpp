@@ -8,8 +8,10 @@
 #include "core/base/parallel.h"
 #include "core/planner/report/headroom.h"
 #include "core/planner/report/peaks.h"
+#include "core/planner/report/seat_layers.h"
 #include "core/planner/run/decision.h"
 #include "core/scenario/source.h"
+#include "results/export/cost_json.h"
 #include "results/export/json.h"
 #include "results/tally/tally.h"
 
@@ -35,6 +37,23 @@ Json curve_json(const Scenario& scenario, const Group& group, const Plan& plan) 
   return curve;
 }
 
+// The same for a seat at any SINR, from a little below the group's worst to a little above its
+// best.
+Json sinr_curve_json(const Scenario& scenario, const Group& group, const SeatMap& seats,
+                     const Plan& plan) {
+  constexpr int kSteps = 32;
+  constexpr double kBeyondDb = 3;
+  const LayerSizes sizes = layer_sizes(scenario, plan.segment);
+  Json curve = Json::array();
+  for (int step = 0; step <= kSteps; ++step) {
+    const double sinr_db =
+        std::lerp(seats.at(1) - kBeyondDb, seats.at(0) + kBeyondDb, 1.0 * step / kSteps);
+    const Reach reach = quality_at_sinr(scenario, group.loss, plan.allocation, sinr_db);
+    curve.push_back({{"sinr_db", sinr_db}, {"mean_kbps", reach.mean_kbps(scenario, sizes)}});
+  }
+  return curve;
+}
+
 // The page reads 0 as no headroom at all.
 Json headroom_json(const Group& group, const Headroom& room) {
   const LossModel own{group.loss.process};
@@ -42,6 +61,8 @@ Json headroom_json(const Group& group, const Headroom& room) {
           {"loss", room.no_loss_will_do ? Json(0) : or_null(room.loss)},
           {"fades", room.no_fades_will_do ? Json(0) : or_null(room.fades)},
           {"burst_ms", or_null(room.burst_ms)},
+          {"sinr_db", or_null(room.sinr_db)},
+          {"no_sinr_will_do", room.no_sinr_will_do},
           {"longest_fades_tried", kLongestFadesTried}};
 }
 
@@ -80,7 +101,9 @@ std::optional<RunPredictions> predict_run(const RunSettings& settings) {
   RunPredictions found{.peaks = {{"min_budget", or_null(peaks.min_budget)},
                                  {"peak_budget", or_null(peaks.peak_budget)},
                                  {"video_headroom", or_null(video_headroom(planner))},
-                                 {"most_video_headroom", kMostVideoHeadroom}}};
+                                 {"most_video_headroom", kMostVideoHeadroom},
+                                 {"seat_shares", seat_shares(planner)}}};
+  found.peaks.update(carrier_json(scenario, peaks.min_budget));
   if (size_classes(scenario).size() == 1) return found;
   if (std::ranges::max(peaks.needs) > 0) found.peaks["needs"] = needs_json(peaks.needs);
   for (const Headroom& room : headroom(planner))
@@ -97,7 +120,11 @@ std::vector<Json> predictions_json(const Scenario& scenario, const Plan& plan) {
   std::vector<Json> groups(scenario.groups.size());
   in_parallel(groups.size(), kMaxCurves, [&](std::size_t index) {
     groups[index]["headroom"] = headroom_json(scenario.groups[index], headrooms[index]);
-    if (has_curves) groups[index]["curve"] = curve_json(scenario, scenario.groups[index], plan);
+    if (!has_curves) return;
+    const Group& group = scenario.groups[index];
+    groups[index]["curve"] = group.loss.radio
+                                 ? sinr_curve_json(scenario, group, *group.loss.radio->seats, plan)
+                                 : curve_json(scenario, group, plan);
   });
   return groups;
 }

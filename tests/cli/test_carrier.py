@@ -1,10 +1,13 @@
 """Costs as a share of a carrier, and beside block FEC and unicast."""
 
+import csv
 import math
 from pathlib import Path
+from statistics import fmean
 
 import pytest
 
+from browser import DESKTOP, PHONE, Browser
 from program import Program, write_scenario
 
 CROWD = """
@@ -15,6 +18,21 @@ group = [
 ]
 """
 LTE = 'carrier = { standard = "lte-broadcast", mhz = 10, mcs = [9, 20] }' + CROWD
+SEATS = """
+carrier = { standard = "lte-broadcast", mhz = 10, mcs = [4, 20] }
+segments = 4
+segment_ms = 200
+video.layer_kbps = [200, 1000]
+
+[[group]]
+name = "stands"
+phones = 400
+target_layer = 1
+sinr_db = [0, 20]
+fading = false
+coverage = 0.8
+"""
+BEARERS = ("--set", "coding.mode=['mcs-4','mcs-20']")
 
 
 @pytest.fixture
@@ -28,7 +46,9 @@ def test_the_smallest_budget_is_a_share_of_the_carrier(layercast: Program, cell:
     assert plan["carrier_share"] == pytest.approx(plan["min_budget"] / 200)
     assert plan["mhz"] == pytest.approx(5 * plan["carrier_share"])
     text = layercast("plan", cell, "--set", "segment_ms=500").stdout
-    assert f"{plan['carrier_share']:.1%} of the carrier, or {plan['mhz']:.3g} MHz" in text
+    given, smallest = text.splitlines()[:2]
+    assert "(5 MHz, 100.0% of the carrier)" in given
+    assert f"({plan['mhz']:.3g} MHz, {plan['carrier_share']:.1%} of the carrier)" in smallest
     for layer in plan["layers"]:
         overhead = layer["packets"] / layer["source_packets"] - 1
         assert layer["fec_overhead"] == pytest.approx(overhead) and f"{overhead:.1%}" in text
@@ -45,10 +65,83 @@ def test_a_carrier_that_is_too_small_is_told_the_rate_that_would_do(
     assert layercast.json("plan", *small, "--set", f"carrier.slots_per_s={rate}")["feasible"]
 
 
-def test_a_standard_is_offered_no_budget_that_it_lacks(layercast: Program, tmp_path: Path) -> None:
-    small = ("--set", "carrier.subframes=1", "--set", "carrier.mcs=9")
-    text = layercast("plan", write_scenario(tmp_path, LTE), *small, status=3).stdout
-    assert "% of its bitrate" in text and "budget =" not in text
+def test_a_standard_is_offered_the_least_subframes_and_mhz_that_fit(
+    layercast: Program, tmp_path: Path
+) -> None:
+    scenario = LTE.replace("mcs = [9, 20]", "mcs = 9, subframes = 2")
+    file = write_scenario(tmp_path, scenario)
+    offers = layercast.json("plan", file, status=3)["would_fit"]
+    for key, step in (("subframes", 1), ("mhz", 5)):
+        layercast("plan", file, "--set", f"carrier.{key}={offers[key]}")
+        layercast("plan", file, "--set", f"carrier.{key}={offers[key] - step}", status=3)
+    piped = ("/dev/stdin", "--set", "budget=200", "--out", tmp_path / "run")
+    text = layercast("simulate", *piped, input=scenario, status=3).stdout
+    assert f"carrier.subframes = {offers['subframes']}, without budget\n" in text
+    assert f"carrier.mhz = {offers['mhz']}, without budget\n" in text
+    assert "budget =" not in text
+
+
+def test_a_refusal_names_the_seat_that_no_mode_reaches(layercast: Program, tmp_path: Path) -> None:
+    deaf = ("--set", "group.stands.sinr_db=[-10,20]", "--set", "group.stands.coverage=1")
+    text = layercast("plan", write_scenario(tmp_path, SEATS), *deaf, status=3).stdout
+    assert "seat of stands has -10.0 dB, and the sturdiest mode needs 2.5 dB" in text
+
+
+def test_each_layer_has_the_seats_above_its_threshold(layercast: Program, tmp_path: Path) -> None:
+    file = write_scenario(tmp_path, SEATS)
+    plan = layercast.json("plan", file, *BEARERS, "--seats", tmp_path / "seats.csv")
+    seats = list(csv.DictReader((tmp_path / "seats.csv").read_text().splitlines()))
+    rows = [line.split() for line in layercast("plan", file, *BEARERS).stdout.splitlines()[5:7]]
+    for index, (layer, threshold) in enumerate(zip(plan["layers"], (2.5, 15.9))):
+        share = layer["seat_share"]
+        assert share == pytest.approx(fmean(int(seat["layer"]) > index for seat in seats))
+        above = fmean(float(seat["sinr_db"]) > threshold for seat in seats)
+        assert share == pytest.approx(above, abs=0.03)
+        assert rows[index][1] == layer["mode"]
+        assert float(rows[index][-1][:-1]) == pytest.approx(100 * share, abs=0.011)
+
+
+def test_the_page_leads_with_mhz_and_bearers_and_draws_quality_against_sinr(
+    layercast: Program, browser: Browser, tmp_path: Path
+) -> None:
+    others = '[[group]]\nname = "boxes"\nphones = 20\ntarget_layer = 2\nloss = 0.05\n'
+    file = write_scenario(tmp_path, SEATS + others)
+    plan = layercast.json("plan", file, *BEARERS)
+    layercast("simulate", file, *BEARERS, "--out", tmp_path / "run")
+    for screen in (PHONE, DESKTOP):
+        browser.open(tmp_path / "run/report.html", screen)
+        assert browser.clipped() == []
+    assert browser.bottom_of("header table") < DESKTOP[1]
+    figures = browser.texts("header .figures > div")
+    assert figures[:2] == [f"The promises need{plan['mhz']:.3g} MHz", "This run had6 MHz"]
+    for index, layer in enumerate(plan["layers"]):
+        _, mode, overhead, seats = browser.texts(f"header tbody tr:nth-child({index + 1}) td")
+        assert mode == layer["mode"]
+        assert float(overhead[:-1]) == pytest.approx(100 * layer["fec_overhead"], abs=0.06)
+        assert float(seats[:-1]) == pytest.approx(100 * layer["seat_share"], abs=0.11)
+
+    assert {"Quality against SINR", "Quality against loss"} <= set(browser.texts("section > h2"))
+    assert "Mean SINR, dB" in browser.texts(".chart text")
+    stands = browser.data()["groups"][0]
+    assert len(stands["bands"]) == 10
+    for points in (stands["curve"], stands["bands"]):
+        for low, high, kbps in ((4, 14, 200), (17, 30, 1000)):
+            rates = [point["mean_kbps"] for point in points if low < point["sinr_db"] < high]
+            assert rates and rates == pytest.approx([kbps] * len(rates), rel=0.01)
+    assert stands["curve"][0]["mean_kbps"] == pytest.approx(0, abs=1)
+    fall = plan["groups"][0]["headroom"]["sinr_db"]
+    assert browser.rows("What the plan would survive")[0][-1] == f"{fall:.1f} dB"
+
+
+def test_a_layer_that_nobody_is_promised_gets_the_bearer_that_most_seats_hear(
+    layercast: Program, tmp_path: Path
+) -> None:
+    file = write_scenario(tmp_path, SEATS.replace("[4, 20]", "[4, 9, 20]"))
+    free = layercast.json("plan", file, "--set", "coding.bearers=free")
+    fixed = layercast.json("plan", file)
+    assert fixed["mean_kbps"] == pytest.approx(free["mean_kbps"], rel=0.01)
+    lean = layercast.json("plan", file, "--set", f"budget={fixed['min_budget']}")
+    assert lean["min_budget"] == fixed["min_budget"] == free["min_budget"]
 
 
 def test_a_sweep_simulates_on_the_bearers_that_it_planned(
@@ -74,6 +167,16 @@ def test_block_fec_needs_what_one_stream_does_in_its_own_frame(
     assert rows["block-fec"]["min_budget"] == alone > rows["one-stream"]["min_budget"]
     assert rows["block-fec"]["overhead"] == pytest.approx(alone / 150 - 1)
     assert rows["block-fec"]["mhz"] == pytest.approx(5 * alone / 400)
+
+
+def test_one_stream_of_the_same_quality_costs_the_same_beside_renditions(
+    layercast: Program, cell: Path
+) -> None:
+    layers = layercast.json("plan", cell, "--compare")["compare"]
+    options = ("--set", "video.renditions=true", "--set", "video.layering_overhead=0.3")
+    renditions = layercast.json("plan", cell, "--compare", *options)["compare"]
+    for one, other in zip(layers[-2:], renditions[-2:]):
+        assert one["min_budget"] == other["min_budget"], one["name"]
 
 
 def test_broadcast_beats_unicast_above_the_audience_that_it_names(

@@ -168,11 +168,13 @@ function reportHeader(report) {
     ...liveTroubles(report),
     ...(report.live ? [] : findingsOf(report).map(findingBlock)),
     figureList([
+      ...spectrumFigures(report),
       ["Phones", commas(report.phones)],
       ["Length", duration((report.segments * report.segment_ms) / 1000)],
       [term("budget", "Budget"), counted(report.budget, "slot")],
       ["Video", kbps(report.video_kbps)],
       ["Mean received", report.segments_judged > 0 ? kbps(report.mean_kbps) : NOTHING],
     ]),
+    ...bearerParts(report),
     ...(report.live ? [] : report.notes.map((note) => element("p.quiet", note))));
 }

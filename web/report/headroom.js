@@ -18,6 +18,12 @@ function fadeLimit({ loss, fades, burst_ms: length, longest_fades_tried: longest
   return element((fades ?? 1) < 1 ? "span.bad" : "span", [...time, ...factor].join(", "));
 }
 
+/** @param {Headroom} headroom */
+function sinrLimit({ sinr_db: fall, no_sinr_will_do: hopeless }) {
+  if (fall === null) return hopeless ? element("span.bad", "none") : NOTHING;
+  return element(fall < 0 ? "span.bad" : "span", `${fall.toFixed(1)}\u00a0dB`);
+}
+
 /** @param {RunReport} report */
 function videoHeadroomLine(report) {
   const { peaks, promise } = report;
@@ -34,17 +40,21 @@ function videoHeadroomLine(report) {
 /** @param {RunReport} report */
 function headroomCard(report) {
   if (!report.plan) return "";
+  const sinr = report.groups.some((group) => group.has_sinr);
   return half(card("What the plan would survive",
     [`A group keeps ${exactPercent(report.promise)} up to this `, term("loss"), " for all its " +
       "phones, or up to ", term("fade", "fades"), " this long. × compares them with its own. " +
+      (sinr ? "Both come on top of what the SINR loses, which may fall instead. " : "") +
       `Predicted for ${report.peaks ? "the whole run" : `segment ${report.plan.segment}`}` +
       `${runEvents(report).length > 0 ? ", with the events left out" : ""}.`],
-    table(["Group", "Loss now", "Loss up to", "Or fades up to"],
+    table(["Group", "Loss now", "Loss up to", "Or fades up to",
+      ...(sinr ? ["Or SINR down by"] : [])],
       report.groups.flatMap(({ name, headroom }) => (headroom ? [[
         named(name),
         [...new Set(headroom.loss_now.map((loss) => `${figure(100 * loss)}%`))].join(" – "),
         lossLimit(headroom),
         fadeLimit(headroom),
+        ...(sinr ? [sinrLimit(headroom)] : []),
       ]] : []))),
     videoHeadroomLine(report)));
 }

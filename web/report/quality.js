@@ -1,31 +1,40 @@
-// Bitrate against loss, as measured and as predicted.
+// Bitrate against SINR or loss, as measured and as predicted.
 "use strict";
 
-/** @param {RunReport} report */
-function qualityCard(report) {
-  const shown = new Set(groupsByShare(report).slice(0, SERIES_COLOURS));
+/** @param {RunReport} report @param {boolean} bySinr Which kind of group it draws. */
+function qualityCard(report, bySinr) {
+  const ofKind = groupsByShare(report).filter((group) => group.has_sinr === bySinr);
+  if (ofKind.length === 0) return "";
+  const shown = new Set(ofKind.slice(0, SERIES_COLOURS));
+  const place = (/** @type {Signal} */ one) => (bySinr ? one.sinr_db : one.mean_loss) ?? NaN;
   const series = report.groups.filter((group) => shown.has(group)).map((group, index) => {
-    const rest = group.outside_coverage;
+    // They may span so many dB that their mean lies far from the line.
+    const rest = bySinr ? undefined : group.outside_coverage;
     return {
       label: group.name,
       style: seriesStyle(index),
-      line: (group.curve ?? []).map((point) => ({ x: point.mean_loss, y: point.mean_kbps })),
+      line: (group.curve ?? []).map((point) => ({ x: place(point), y: point.mean_kbps })),
       measured: [...group.bands, ...(rest?.present ? [rest] : [])].map((band) => ({
-        x: band.mean_loss,
+        x: place(band),
         y: band.mean_kbps,
-        note: [`${counted(band.phones, "phone")} at ${percent(band.mean_loss)} loss`,
-          kbps(band.mean_kbps) + (hasTarget(group) ? `, ${percent(band.share)} on target` : "")],
+        note: [`${counted(band.phones, "phone")} at ` +
+          (bySinr ? `${place(band).toFixed(1)}\u00a0dB` : `${percent(band.mean_loss)} loss`),
+        kbps(band.mean_kbps) + (hasTarget(group) ? `, ${percent(band.share)} on target` : "")],
       })),
     };
   });
   const dots = series.flatMap(({ line, measured }) => [...line, ...measured]);
-  return half(card("Quality against loss",
-    "Each marker is the mean bitrate that a tenth of a group got." +
-      (series.some(({ line }) => line.length > 0) ? " Lines predict it at any loss." : "") +
+  const places = dots.map(({ x }) => x);
+  const signal = bySinr ? "SINR" : "loss";
+  return half(card(`Quality against ${signal}`,
+    "Each marker is the mean bitrate that a tenth of a group got" +
+      `${bySinr ? withinCoverage(report) : ""}.` +
+      (series.some(({ line }) => line.length > 0) ? ` Lines predict it at any ${signal}.` : "") +
       (runEvents(report).length > 0 ? " Events lower the markers, but not the lines." : "") +
-      (series.length < report.groups.length ? ` Only the ${series.length} lowest groups.` : ""),
-    chart("Mean bitrate against mean loss", lineDrawing({
-      x: numberAxis("Mean loss", [0, ...dots.map(({ x }) => x)], { format: exactPercent }),
+      (series.length < ofKind.length ? ` Only the ${series.length} lowest groups.` : ""),
+    chart(`Mean bitrate against mean ${signal}`, lineDrawing({
+      x: bySinr ? numberAxis("Mean SINR, dB", places)
+        : numberAxis("Mean loss", [0, ...places], { format: exactPercent }),
       y: numberAxis("kbit/s", [0, ...dots.map(({ y }) => y)]),
       series,
       height: 220,

@@ -27,7 +27,19 @@ interface Viewer extends ViewerFigures {
   worst_1_percent: ViewerFigures;
 }
 
-interface Band extends Counts {
+// Where a band, or a point of a curve, lies.
+interface Signal {
+  mean_loss?: number;
+  sinr_db?: number;
+}
+
+// What a budget takes. Each is null where it is not known.
+interface Spectrum {
+  carrier_share: number | null;
+  mhz: number | null;
+}
+
+interface Band extends Counts, Signal {
   phones: number;
   mean_loss: number;
 }
@@ -48,6 +60,8 @@ interface Headroom {
   loss: number | null;
   fades: number | null;
   burst_ms: number | null;
+  sinr_db: number | null;
+  no_sinr_will_do: boolean;
   longest_fades_tried: number;
 }
 
@@ -66,7 +80,8 @@ interface GroupResult extends Counts {
   corrupted: number;
   shed: { segments: number; longest: number; ranges: SegmentRanges; also_lost: number };
   bands: Band[];
-  curve?: { mean_loss: number; mean_kbps: number }[];
+  has_sinr: boolean;
+  curve?: (Signal & { mean_kbps: number })[];
   headroom?: Headroom;
 }
 
@@ -86,11 +101,13 @@ interface Need {
 }
 
 // As in src/core/planner/report/peaks.h.
-interface Peaks {
+interface Peaks extends Spectrum {
   min_budget: number | null;
   peak_budget: number | null;
   video_headroom: number | null;
   most_video_headroom: number;
+  // For each layer. Empty if no group has SINR.
+  seat_shares: number[];
   // Only if sizes vary, and some group is promised anything.
   needs?: Need[];
 }
@@ -98,6 +115,7 @@ interface Peaks {
 interface LayerPlan {
   source_packets: number;
   packets: number;
+  fec_overhead: number | null;
   copies: number;
   density: number;
   field: number;
@@ -211,6 +229,8 @@ interface RunReport {
   layers: number;
   video_kbps: number;
   budget: number;
+  // Of that budget.
+  carrier: Spectrum | null;
   // Only if a group fell short over the air.
   // Null if the search for it has not ended.
   advice?: Advice | null;

@@ -22,8 +22,10 @@ Bands::Bands(const RunSettings& settings, const ModeMix& mix)
 
 void Bands::add_group(const Scenario& scenario, std::uint32_t index, const ModeMix& mix) {
   const Group& group = scenario.groups[index];
-  const std::uint32_t judged =
-      mix.mean_loss(group.loss, 0) < mix.mean_loss(group.loss, 1) ? kTenths : 1;
+  const SeatMap* const seats = group.loss.radio ? group.loss.radio->seats.get() : nullptr;
+  const bool differ = mix.mean_loss(group.loss, 0) < mix.mean_loss(group.loss, 1) ||
+                      (seats != nullptr && seats->at(0) > seats->at(1));
+  const std::uint32_t judged = differ ? kTenths : 1;
   const std::size_t first = bands_.size();
   bands_.insert(bands_.end(), judged, {.group = index, .needs = group.target_layer});
   bands_.push_back({.group = index, .judged = false});
@@ -35,6 +37,7 @@ void Bands::add_group(const Scenario& scenario, std::uint32_t index, const ModeM
         first + (place < group.coverage ? std::min(tenth, judged - 1) : judged);
     Band& band = bands_[number];
     band.mean_loss += (mix.mean_loss(group.loss, place) - band.mean_loss) / ++band.phones;
+    if (seats != nullptr) band.mean_sinr_db += (seats->at(place) - band.mean_sinr_db) / band.phones;
     hosts_[assignment_.seat_of(phone).host].push_back(number);
   }
 }

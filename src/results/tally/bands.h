@@ -18,6 +18,8 @@ struct Band {
   std::uint32_t needs = 0;
   std::uint32_t phones = 0;
   double mean_loss = 0;
+  // Only in a group with `sinr_db`.
+  double mean_sinr_db = 0;
 };
 
 class Bands {

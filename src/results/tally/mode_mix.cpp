@@ -9,7 +9,8 @@ void ModeMix::add(const Allocation& allocation) {
 }
 
 double ModeMix::mean_loss(const LossModel& model, double placement) const {
-  if (model.modes.empty() || slots_by_mode_.empty()) return channel::mean_loss(model, placement);
+  if ((model.modes.empty() && !model.radio) || slots_by_mode_.empty())
+    return channel::mean_loss(model, placement);
   double lost = 0;
   double sent = 0;
   for (const auto& [mode, slots] : slots_by_mode_) {

@@ -39,11 +39,6 @@ std::optional<double> share_of(std::optional<std::uint32_t> part, std::int64_t w
   return part ? std::optional(1.0 * *part / whole) : std::nullopt;
 }
 
-bool fits(const Scenario& scenario) {
-  if (!scenario.coding.packets.empty()) return Planner(scenario).memory().keeps_promises();
-  return has_room_for(with_lowest_cap(scenario));
-}
-
 class OfferSearch {
  public:
   OfferSearch(Planner::Memory& memory, const Progress& progress)
@@ -158,6 +153,11 @@ class OfferSearch {
 };
 
 }  // namespace
+
+bool fits(const Scenario& scenario) {
+  if (!scenario.coding.packets.empty()) return Planner(scenario).memory().keeps_promises();
+  return has_room_for(with_lowest_cap(scenario));
+}
 
 Alternatives what_would_fit(const Planner& planner, const Assessment& assessment,
                             const Progress& progress) {

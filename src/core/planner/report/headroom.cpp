@@ -233,6 +233,12 @@ PromiseCheck check_of(const Scenario& scenario, Broadcast sent) {
   };
 }
 
+Sampling sampling_for_curves(const Scenario& scenario) {
+  Sampling sampling = Precision::for_groups_of(scenario, 16).sampling;
+  sampling.rarity = 0.1;
+  return sampling;
+}
+
 }  // namespace
 
 PromiseCheck promise_check(const Planner& planner) {
@@ -268,8 +274,7 @@ std::vector<QualityAtLoss> quality_by_loss(const Scenario& scenario, const LossM
                                            const Allocation& allocation,
                                            std::span<const double> losses) {
   const Broadcast broadcast(scenario.timeline(), allocation, streams_of(scenario));
-  Sampling sampling = Precision::for_groups_of(scenario, 16).sampling;
-  sampling.rarity = 0.1;
+  const Sampling sampling = sampling_for_curves(scenario);
   std::vector<QualityAtLoss> curve;
   for (const double loss : losses) {
     if (const std::optional<LossModel> changed = with_mean_loss(model, loss)) {
@@ -278,6 +283,19 @@ std::vector<QualityAtLoss> quality_by_loss(const Scenario& scenario, const LossM
     }
   }
   return curve;
+}
+
+Reach quality_at_sinr(const Scenario& scenario, const LossModel& model,
+                      const Allocation& allocation, double sinr_db) {
+  const Broadcast broadcast(scenario.timeline(), allocation, streams_of(scenario));
+  const LossModel seat = at_sinr(model, sinr_db);
+  return reach_at(broadcast, {&seat, 0.5}, broadcast.layers.size(), sampling_for_curves(scenario));
+}
+
+LossModel at_sinr(LossModel model, double sinr_db) {
+  if (model.radio)
+    model.radio->seats = std::make_shared<const SeatMap>(SeatMap{.sinr_db = {sinr_db}});
+  return model;
 }
 
 }  // namespace layercast::inline planner

@@ -55,4 +55,11 @@ std::vector<QualityAtLoss> quality_by_loss(const Scenario& scenario, const LossM
                                            const Allocation& allocation,
                                            std::span<const double> losses);
 
+// For a seat of this channel, which must have `sinr_db`, at that mean.
+Reach quality_at_sinr(const Scenario& scenario, const LossModel& model,
+                      const Allocation& allocation, double sinr_db);
+
+// The same channel, with all seats at that mean.
+LossModel at_sinr(LossModel model, double sinr_db);
+
 }  // namespace layercast::inline planner

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "core/base/parallel.h"
 #include "core/planner/run/bisection.h"
 
 namespace layercast::inline planner {
@@ -11,10 +12,12 @@ namespace {
 std::vector<SeatLayer> best_seats_first(const Scenario& scenario, const Group& group,
                                         const SeatMap& map) {
   std::vector<SeatLayer> seats;
-  if (!map.lines.empty()) {
+  if (!map.is_range) {
     const std::size_t last_covered = map.index_at(group.coverage);
-    for (std::size_t index = 0; index < map.lines.size(); ++index)
-      seats.push_back({map.lines[index], map.sinr_db[index], index <= last_covered});
+    for (std::size_t index = 0; index < map.sinr_db.size(); ++index) {
+      seats.push_back(
+          {map.lines.empty() ? 0 : map.lines[index], map.sinr_db[index], index <= last_covered});
+    }
     return seats;
   }
   for (std::uint32_t phone = group.first_phone; phone < group.first_phone + group.phones; ++phone) {
@@ -32,10 +35,9 @@ std::vector<SeatLayer> seat_layers(const Scenario& scenario, const Group& group,
   if (!group.loss.radio) return {};
   const RadioLink& radio = *group.loss.radio;
   std::vector<SeatLayer> seats = best_seats_first(scenario, group, *radio.seats);
-  Group alone{.phones = 1, .loss = group.loss};
+  Group alone{.phones = 1};
   const auto keeps_at = [&](std::int64_t index) {
-    alone.loss.radio.emplace(radio).seats =
-        std::make_shared<const SeatMap>(SeatMap{.sinr_db = {seats[index].sinr_db}});
+    alone.loss = at_sinr(group.loss, seats[index].sinr_db);
     return keeps(alone);
   };
   // Only a seat that keeps a layer can keep the next.
@@ -47,6 +49,29 @@ std::vector<SeatLayer> seat_layers(const Scenario& scenario, const Group& group,
   }
   std::ranges::sort(seats, {}, &SeatLayer::seat);
   return seats;
+}
+
+std::vector<double> seat_shares(const Planner& planner) {
+  const Scenario& scenario = planner.scenario();
+  double phones = 0;
+  for (const Group& group : scenario.groups) phones += group.loss.radio ? group.phones : 0;
+  if (phones == 0) return {};
+  const PromiseCheck keeps = promise_check(planner);
+  std::vector<std::vector<SeatLayer>> seats(scenario.groups.size());
+  in_parallel(seats.size(), threads_for(scenario.budget), [&](std::size_t group) {
+    seats[group] = seat_layers(scenario, scenario.groups[group], keeps);
+  });
+  std::vector<double> shares(scenario.video.layers());
+  for (std::size_t below = 0; below < shares.size(); ++below) {
+    for (std::size_t group = 0; group < seats.size(); ++group) {
+      if (seats[group].empty()) continue;
+      const auto keeping = std::ranges::count_if(
+          seats[group], [&](const SeatLayer& seat) { return seat.layer > below; });
+      shares[below] += 1.0 * scenario.groups[group].phones * keeping / seats[group].size();
+    }
+    shares[below] /= phones;
+  }
+  return shares;
 }
 
 }  // namespace layercast::inline planner

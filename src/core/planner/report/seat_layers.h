@@ -21,4 +21,8 @@ struct SeatLayer {
 std::vector<SeatLayer> seat_layers(const Scenario& scenario, const Group& group,
                                    const PromiseCheck& keeps);
 
+// For each layer, the share of the seats that keep it, covered or not. Each group with `sinr_db`
+// counts by its phones. Empty if there is none.
+std::vector<double> seat_shares(const Planner& planner);
+
 }  // namespace layercast::inline planner

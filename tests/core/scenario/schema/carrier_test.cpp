@@ -93,7 +93,7 @@ TEST_F(CarrierKeys, WhatAnotherRadioCannotBeIsRefusedWithTheCause) {
            {"carrier.slots_per_s=1e8", "give a budget too"},
            {"carrier.margin_db=1", "needs standard"},
            {"mode.slow.block_bytes=156", "has no room"},
-           {"mode.slow.packet_bytes=500", "conflicts with packet_bytes"}}) {
+           {"mode=[{name='slow',block_bytes=700,packet_bytes=500}]", "conflicts with"}}) {
     EXPECT_THAT(refusal(kOwnRadio, {setting}), HasSubstr(cause));
   }
   EXPECT_THAT(refusal_of({"overhead_bytes=96"}), HasSubstr("has no effect"));
