@@ -111,6 +111,8 @@ std::set<std::uint32_t> candidates_for_dearest(const Planner& planner) {
     double squares = 0;
     for (std::size_t layer = 0; layer < alike.sizes.size(); ++layer) {
       const double size = layer < run.split(index).top ? alike.sizes[layer] : 0;
+      // A phone decodes one rendition, and none below it.
+      if (scenario.video.renditions) bytes = squares = 0;
       bytes += size;
       squares += size * size;
       if (!tops.contains(layer + 1)) continue;
