@@ -43,7 +43,9 @@ def test_a_higher_rendition_meets_a_lower_target(
     layercast: Program, ladder: Path, tmp_path: Path
 ) -> None:
     only_top = ("--set", "coding.packets=[0,0,330]", "--out", tmp_path / "run")
-    assert layercast.json("simulate", ladder, *only_top)["verdict"] == "kept"
+    verdict = layercast.json("simulate", ladder, *only_top, "--set", "video.variation=0.01")
+    assert verdict["verdict"] == "kept"
+    assert all(group["predicted"] > 0.99 for group in verdict["groups"])
     assert {row["layer"] for row in layercast.export(tmp_path / "run")} == {"3"}
 
 

@@ -68,15 +68,8 @@ class SplitSearch {
     return finished(all).split;
   }
 
-  // Another segment's packets and modes. They shed no rendition that a higher one stands in for.
-  Split sent_as(Split split) {
-    split = finished({std::move(split)}).split;
-    if (problem_.streams() == Streams::kLayered) return split;
-    for (std::size_t layer = split.top; layer < sizes_.size(); ++layer) {
-      if (split.packets[layer] >= sources(split, layer)) split.top = layer + 1;
-    }
-    return split;
-  }
+  // Another segment's packets and modes.
+  Split sent_as(Split split) { return finished({std::move(split)}).split; }
 
  private:
   std::uint32_t sources(const Split& split, std::size_t layer) const {
@@ -322,6 +315,11 @@ class SplitSearch {
       cost_.set(layer, split.modes[layer], split.packets[layer]);
       const bool counts = problem_.streams() == Streams::kLayered || problem_.is_promised(layer);
       if (counts && split.packets[layer] < sources(split, layer)) split.top = layer;
+    }
+    // The user's own packets may leave a target to a higher rendition.
+    const bool may_skip = policy_.has_own_packets && problem_.streams() == Streams::kApart;
+    for (std::size_t layer = split.top; may_skip && layer < sizes_.size(); ++layer) {
+      if (split.packets[layer] >= sources(split, layer)) split.top = layer + 1;
     }
     trial.cost = cost_.total();
     split.failures = cost_.failures();
