@@ -90,6 +90,22 @@ void remove_rivals(Json& table, std::string_view key) {
   }
 }
 
+// A standard's modes need no tables in the file, but a path that leads into one does.
+void add_standard_modes(Json& values, std::string_view path) {
+  const std::optional<std::string_view> rest = path_after("mode", path);
+  const Json carrier = values.value("carrier", Json());
+  if (!rest || !carrier.contains("standard") || !carrier.contains("mcs")) return;
+  for (const Json& mcs : carrier["mcs"]) {
+    if (!mcs.is_number()) continue;
+    const std::string name = "mcs-" + mcs.dump();
+    if (!path_after(name, *rest) && !path_after("*", *rest)) continue;
+    Json& modes = values["mode"];
+    if (!modes.is_array() && !modes.is_null()) modes = Json::array({modes});
+    const auto is_named = [&](const Json& mode) { return name_in_list(mode, 0) == name; };
+    if (std::none_of(modes.begin(), modes.end(), is_named)) modes.push_back({{"name", name}});
+  }
+}
+
 }  // namespace
 
 Document::Document(std::string_view toml_text, const std::string& file) {
@@ -127,6 +143,7 @@ void Document::set(std::string_view assignment, const std::string& origin, bool 
   std::erase_if(changes_, is_idle);
   Change change{std::string(key), parse_value(trimmed(assignment.substr(equals + 1))), origin,
                 is_varied};
+  add_standard_modes(values_, key);
   apply(change, Pointer(), key);
   if (const auto idle = std::ranges::find_if(changes_, is_idle);
       is_varied && idle != changes_.end()) {

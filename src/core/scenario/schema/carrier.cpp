@@ -33,7 +33,7 @@ void read_own_threshold(const Setting& table, Scenario& scenario) {
   }
   table.allow_only({"name", "sinr_db"});
   const std::size_t mode = table["name"].choice(mode_names(table, scenario));
-  scenario.modes[mode].sinr_db = table["sinr_db"].number(kOwnThresholdDb);
+  if (table["sinr_db"]) scenario.modes[mode].sinr_db = table["sinr_db"].number(kOwnThresholdDb);
 }
 
 }  // namespace

@@ -48,6 +48,14 @@ TEST_F(CarrierKeys, TheMarginShiftsEveryThreshold) {
   EXPECT_EQ(scenario.modes[1].sinr_db, 8.0);
 }
 
+TEST_F(CarrierKeys, AThresholdCanBeSetWithoutItsTable) {
+  const Scenario two = load(kLte, {"mode.mcs-9.sinr_db=6", "mode.mcs-20.sinr_db=17"}).scenario;
+  EXPECT_EQ(two.modes[0].sinr_db, lte_threshold_db(10, 4));
+  EXPECT_EQ(two.modes[1].sinr_db, 6.0);
+  EXPECT_EQ(two.modes[2].sinr_db, 17.0);
+  EXPECT_EQ(load(kLte, {"carrier.mcs=9", "mode.*.sinr_db=5"}).scenario.modes[0].sinr_db, 5.0);
+}
+
 TEST_F(CarrierKeys, HeadersComeOffABlockButNotOffAPayload) {
   EXPECT_EQ(load(kOwnRadio).scenario.modes[0].packet_bytes, 843);
   const Scenario scenario = load(kOwnRadio, {"overhead_bytes=0"}).scenario;
