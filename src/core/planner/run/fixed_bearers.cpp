@@ -35,7 +35,20 @@ std::vector<SmallestBudget> on_fixed_bearers(const Problem& problem, const Budge
 
   BudgetRequest again = request;
   if (!least.certified) again.most = 0;
-  return smallest_budgets(problem.on_bearers(modes), again);
+  const Problem& bound = problem.on_bearers(modes);
+  std::vector<SmallestBudget> ways = smallest_budgets(bound, again);
+
+  // Each search is local, so the first may have ended lower in these very modes.
+  const auto beats_them = [&](const SmallestBudget& way) {
+    return way.slots().value_or(~0U) < ways.back().slots().value_or(~0U);
+  };
+  if (!beats_them(least) || least.policy.problem().restriction().worst_phone) return ways;
+  const Tables& tables = *least.policy.tables;
+  Policy same = least.policy;
+  same.tables =
+      std::make_shared<Tables>(bound, tables.order(), tables.allowed(), tables.binding_promises());
+  const SmallestBudget carried_over = certified_budget(same, same.budget, request);
+  return beats_them(carried_over) ? std::vector{carried_over} : ways;
 }
 
 }  // namespace layercast::inline planner
