@@ -4,7 +4,9 @@ An operator starts from a bandwidth, subframes and a list of MCS, and must hand 
 each layer, and a cost in MHz. We took payloads and gave slots, and a plan could change a layer's mode in every
 segment, which no bearer does.
 
-The options below were weighed on paper. None of the rivals was built, and the last section lists what is unmeasured.
+Two inputs give the figures below. *Three modes* is `tests/cases/data/three-modes.toml`. *The walk* has 2,324 seats from an indoor 5G log
+(`Lvl4_AllRRUOn_Anomaly_label.csv` in github.com/FCCLab/sutd_5g_dataset_2023), from −13 to 27 dB. It has Rayleigh fading at 2 Hz and no drift,
+six subframes of 10 MHz, MCS 4, 9, 14 and 20, and layers of 300, 1,000 and 2,000 kbit/s. The first is promised to the best 60%.
 
 ## Blocks and thresholds
 
@@ -28,9 +30,20 @@ reaches the other. The formula knows no modulation, so MCS 9 and 10, with one bl
 MCS 26 puts 30,576 bits on 5,100 elements of 6 bits in 10 MHz. The formula would give that a threshold although
 hardly any parity is left, so the list ends at 25.
 
+The thresholds matter more than anything that the planner decides. On the walk, 3 dB change the cost 1.5 to 2.3 times:
+
+| `margin_db` | −6 | −3 | 0 | 3 | 6 |
+|---|---|---|---|---|---|
+| MHz | 0.63 | 0.94 | 1.75 | 3.17 | 7.3 |
+| The first layer's MCS | 14 | 9 | 9 | 4 | 4 |
+
+At 0 dB a `run` of 2,000 phones was kept, at 99.97% for a predicted 99.96%. It missed 10 outcomes, as `simulate` did.
+
 A run stores the modes and the air that the standard gave, and not its name. A better formula then changes no stored run.
 
 ## Fixed bearers
+
+Only the last option was built.
 
 | Option | For | Against |
 |---|---|---|
@@ -41,6 +54,29 @@ A run stores the modes and the air that the standard gave, and not its name. A b
 
 The choice is settled into `coding.mode`, as the spread is into `spread_ms`. Towers and the hint need nothing new.
 
+| Free / fixed | Smallest budget | Mean kbit/s | CPU seconds of `plan`, once, on a busy machine |
+|---|---|---|---|
+| Three modes, in 600 slots | 540 / 540 | 3,093 / 3,093 | 2.7 / 3.3 |
+| In 900 slots | 540 / 540 | 4,284 / 3,973 | 3.6 / 3.9 |
+| In 720, with `variation = 0.3` | 661 / 661 | 3,803 / 3,518 | 7.1 / 7.7 |
+| The walk | 175 / 175 | 1,289 / 1,293 | 14 / 15 |
+| With `margin_db = 3` | 317 / 317 | 762 / 762 | 15 / 17 |
+
+Of all 27 assignments of the three modes, the chosen one needs least. The next need 621 and 646 slots.
+
+So fixed bearers cost no slots here, and about 7% of the bitrate where slots are spare. Sturdier modes for the promised layers would
+win some of that back. We do not take them: the MHz that a plan quotes would then be for other modes than those in its table.
+
+At first a layer that nobody is promised took the tables' leanest mode. On the walk that was MCS 14, and gave 1,229 kbit/s. Such layers now
+take the modes that the tables give most bitrate in the whole carrier. Using `budget` there would be closer, but those modes also move the search's
+first guess. The smallest budget could then change with the budget, and an offer be refused. For the same reason the second search once ended
+at 727 slots where a single mode needed 726. So where the first search ends lower, its policy is tried in the fixed modes too.
+
+## A larger carrier
+
+More subframes move the slots in time, and more MHz change every block and threshold, so no certificate carries over. Scaling the loaded
+scenario would have to know which thresholds were the user's. So each offer reads the scenario again with that one key set, and plans it.
+
 ## Unicast
 
 At a9fce7b unicast paid for the mean segment, while the plan pays for the largest. Now it pays for the largest too,
@@ -48,7 +84,6 @@ since all phones watch the same segment at once. With `shed_peaks` it drops as m
 It is still flattered: feedback is free, and only the mean number of repeats is counted. It is also denied what a
 real unicast link has: more data elements, several antennas, and a mode that follows the fading.
 
-## Not yet measured
-
-- The slots, bitrate and planning time that fixed bearers cost against free ones, and against the best assignment.
-- How `mhz` moves with `margin_db` on a walk test.
+With a cap, unicast and block FEC send the video that the plan's cap leaves. With renditions, each sends the one that is wanted.
+Either way they need the same slots beside renditions as beside layers of the same quality.
+What one mode for each phone costs unicast under drift was not measured.

@@ -9,6 +9,7 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
 EXAMPLES = ROOT / "examples"
+THREE_MODES = ROOT / "tests/cases/data/three-modes.toml"
 
 # Small enough to plan and play in a moment.
 SMALL_CELL = """

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from program import EXAMPLES, Program
+from program import EXAMPLES, THREE_MODES, Program
 from test_sweep import table_in
 
 
@@ -43,16 +43,17 @@ def test_a_longer_deadline_needs_less_budget(layercast: Program, tmp_path: Path)
 
 
 def test_three_modes_fit_where_no_single_one_does(layercast: Program) -> None:
-    plan = layercast.json("plan", EXAMPLES / "lte-modes.toml")
+    plan = layercast.json("plan", THREE_MODES)
     assert [layer["mode"] for layer in plan["layers"]] == ["qpsk", "16qam", "64qam"]
     for mode in ("qpsk", "16qam", "64qam"):
-        layercast("plan", EXAMPLES / "lte-modes.toml", "--set", f"coding.mode={mode}", status=3)
+        layercast("plan", THREE_MODES, "--set", f"coding.mode={mode}", status=3)
 
 
 def test_each_lte_datagram_fits_its_transport_block(layercast: Program) -> None:
-    block_bits = {"qpsk": 7992, "16qam": 12960, "64qam": 19848}  # TS 36.213, 50 resource blocks.
+    # TS 36.213, 50 resource blocks.
+    block_bits = {"mcs-4": 3624, "mcs-9": 7992, "mcs-14": 12960, "mcs-20": 19848}
     header, signature, udp_and_ip, rlc_and_mac = 64, 64, 28, 4
-    for layer in layercast.json("plan", EXAMPLES / "lte-modes.toml")["layers"]:
+    for layer in layercast.json("plan", EXAMPLES / "lte-stadium.toml")["layers"]:
         sent = layer["packet_bytes"] + header + signature + udp_and_ip + rlc_and_mac
         assert 8 * sent == block_bits[layer["mode"]]
 

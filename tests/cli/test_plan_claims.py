@@ -8,7 +8,7 @@ from typing import Any
 
 import pytest
 
-from program import EXAMPLES, Program, write_scenario
+from program import EXAMPLES, THREE_MODES, Program, write_scenario
 
 pytestmark = pytest.mark.needs(cores=1)
 
@@ -265,7 +265,7 @@ def test_protecting_a_tiny_group_takes_no_more_than_its_worst_phone(
 
 
 def test_the_air_rate_is_that_of_the_packets_sent(layercast: Program, tmp_path: Path) -> None:
-    lte = EXAMPLES / "lte-modes.toml"
+    lte = THREE_MODES
     options = at_smallest_budget(layercast, lte)
     plan = layercast.json("plan", lte, *options)
     sent = sum(layer["packets"] * (layer["packet_bytes"] + 64) for layer in plan["layers"])

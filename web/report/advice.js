@@ -12,13 +12,19 @@ function shellWord(word) {
   return /^[\w.=-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`;
 }
 
+/** @param {RunReport} report */
+function withinCarrier(report) {
+  return report.carrier ? " within the carrier" : "";
+}
+
 /** @param {RunReport} report @param {Advice} advice @returns {Content[]} */
 function leftOutSentence(report, { left_out: channels, settings }) {
   if (channels.length === 0) return [];
   const groups = new Set(channels.map(({ group }) => report.groups[group].name));
   const events = new Set(channels.flatMap((channel) => channel.events)
     .sort((one, other) => one - other));
-  return ["No budget is enough for ", ...listed([...groups].map(named), MOST_NAMED), " during ",
+  return [`No budget${withinCarrier(report)} is enough for `,
+    ...listed([...groups].map(named), MOST_NAMED), " during ",
     ...listed([...events].map((at) => `event ${at + 1}`), MOST_NAMED),
     `${settings.length > 0 ? ", so this leaves that out" : ""}. It takes a better signal, ` +
     "or a deadline that outlasts the fades. "];
@@ -72,8 +78,8 @@ function plannedFix(report) {
       code("layercast advise DIR"), " takes as long as it needs."];
   }
   if (!advice || advice.budget === null) {
-    return ["The planner finds no budget that is enough: lower the bitrate, a target or the " +
-      "coverage, or make the deadline longer."];
+    return [`The planner finds no budget${withinCarrier(report)} that is enough: lower the ` +
+      "bitrate, a target or the coverage, or make the deadline longer."];
   }
   const fix = [...settingsSentences(report, advice), ...leftOutSentence(report, advice)];
   return [

@@ -12,7 +12,6 @@ from pathlib import Path
 from cases.harness.case import (
     CONTROL,
     DATA,
-    EXAMPLES,
     NOT_HERE,
     PROGRAM,
     ROOT,
@@ -204,7 +203,7 @@ def test_an_events_cost_allows_for_all_of_a_channel():
         '{at_s=20,for_s=5,group="concourse",corrupt=0.01}]'
     )
     text = call(
-        "simulate", EXAMPLES / "lte-modes.toml", "--phones", 600, *sets(events), "--out", run
+        "simulate", DATA / "three-modes.toml", "--phones", 600, *sets(events), "--out", run
     ).stdout
     fading, corrupting = page_data(run)["channel_events"]
     during = corrupting["groups"][2]

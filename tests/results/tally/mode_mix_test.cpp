@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "core/channel/radio/propagation.h"
+
 namespace layercast {
 namespace {
 
@@ -11,6 +13,16 @@ TEST(ModeMix, WeighsEachModesLossByItsSlots) {
   mix.add({.layers = {{.packets = 10, .mode = 0}, {.packets = 30, .mode = 1}}});
   EXPECT_DOUBLE_EQ(mix.mean_loss(model, 0), 0.15);
   EXPECT_DOUBLE_EQ(mix.mean_loss(model, 1), 0.5);
+}
+
+TEST(ModeMix, CountsWhatASeatsSinrLosesInEachMode) {
+  LossModel model;
+  model.radio = RadioLink{std::make_shared<const SeatMap>(SeatMap{.sinr_db = {10}}),
+                          std::make_shared<const Propagation>(std::nullopt, SlowDrift()),
+                          {0, 20}};
+  ModeMix mix;
+  mix.add({.layers = {{.packets = 10, .mode = 0}, {.packets = 30, .mode = 1}}});
+  EXPECT_NEAR(mix.mean_loss(model, 0), 0.75, 1e-6);
 }
 
 }  // namespace

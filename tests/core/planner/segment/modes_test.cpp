@@ -73,7 +73,7 @@ TEST(Modes, TheSmallestBudgetIsWithinTwoSlotsOfAnExhaustiveSearch) {
 }
 
 TEST(Modes, TheBaseGoesRobustlyAndTheTopFastInFewerSlotsThanOneModeTakes) {
-  const Planner planner(example("lte-modes"));
+  const Planner planner(example("../tests/cases/data/three-modes"));
   const Assessment assessment = assess(planner);
   const auto payload = [&](const LayerAllocation& layer) {
     return planner.scenario().packet_bytes_in(layer.mode);
