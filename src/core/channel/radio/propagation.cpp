@@ -1,6 +1,7 @@
 #include "core/channel/radio/propagation.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <numbers>
 
@@ -51,7 +52,41 @@ PoissonRace race(double y, double k) {
   return sum;
 }
 
+// The inverse of the distribution of a drift's steps.
+class GaussianSteps {
+ public:
+  GaussianSteps() {
+    double sum = 0;
+    for (int step = -SlowDrift::kMostSteps; double& chance : up_to_) {
+      const double deviations = 1.0 * step++ / SlowDrift::kStepsInDeviation;
+      chance = sum += portable_exp(-deviations * deviations / 2);
+    }
+    for (double& chance : up_to_) chance /= sum;
+    for (int part = 0; part < kParts; ++part) {
+      first_in_[part] =
+          static_cast<int>(std::ranges::upper_bound(up_to_, 1.0 * part / kParts) - up_to_.begin());
+    }
+  }
+
+  int at(double share) const {
+    int index = first_in_[static_cast<int>(share * kParts)];
+    while (up_to_[index] <= share) ++index;
+    return index - SlowDrift::kMostSteps;
+  }
+
+ private:
+  static constexpr int kParts = 2048;
+
+  std::array<double, 2 * SlowDrift::kMostSteps + 1> up_to_{};
+  std::array<int, kParts> first_in_{};
+};
+
 }  // namespace
+
+int SlowDrift::draw_step(Random& random) {
+  static const GaussianSteps kSteps;
+  return kSteps.at(random.uniform());
+}
 
 double Fading::ticks_per_ms() const { return 32 * periods_per_ms(*this); }
 

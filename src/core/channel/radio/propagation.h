@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/base/random.h"
 #include "core/channel/two_state_chain.h"
 
 namespace layercast::inline channel {
@@ -27,8 +28,15 @@ struct Fading {
   double rician_k = 0;  // Linear, up to 100.
 };
 
-// A Gaussian offset to a seat's mean SINR, which each phone draws anew at even steps.
+// A Gaussian offset to a seat's mean SINR, which each phone draws anew at even intervals.
 struct SlowDrift {
+  // An offset is a whole number of steps.
+  static constexpr int kStepsInDeviation = 32;
+  static constexpr int kMostSteps = 7 * kStepsInDeviation;
+
+  static int draw_step(Random& random);
+  double offset_db(int step) const { return step * deviation_db / kStepsInDeviation; }
+
   double deviation_db = 0;
   double every_s = 10;
 };

@@ -10,28 +10,15 @@
 namespace layercast::inline channel {
 namespace {
 
-// The uses of a phone's stream, and of each spell's.
-enum LinkFork : std::uint8_t { kDriftPhase, kSpells, kDriftOffset, kTicks, kBlockErrors };
-
-// Marsaglia's polar method.
-double gaussian(Random random) {
-  while (true) {
-    const double x = 2 * random.uniform() - 1;
-    const double y = 2 * random.uniform() - 1;
-    const double square = x * x + y * y;
-    if (square > 0 && square < 1) return x * std::sqrt(-2 * portable_log(square) / square);
-  }
-}
+// The uses of a phone's stream.
+enum LinkFork : std::uint8_t { kDriftPhase, kSpells, kTicks, kBlockErrors };
 
 // Time is cut into cells with a stream each, also before the run. So the state at any moment needs
 // only the few cells back to the last tick that settled it.
 class FadeClock {
  public:
-  FadeClock(const TwoStateChain& chain, double ticks_per_ms, const Random& random)
-      : random_(random),
-        tick_ms_(1 / ticks_per_ms),
-        bad_below_(chain.forget_rate * tick_ms_ * chain.bad_share),
-        good_from_(1 - chain.forget_rate * tick_ms_ * (1 - chain.bad_share)) {}
+  FadeClock(TickLimits limits, double tick_ms, const Random& random)
+      : random_(random), tick_ms_(tick_ms), limits_(limits) {}
 
   // Calls `fade(begin, end)` until it has covered the bad times from `from` to `to`, both included.
   // Some may lie outside.
@@ -65,7 +52,8 @@ class FadeClock {
     double time = start_of(cell) + quick_exponential(random) * tick_ms_;
     while (time < end) {
       const double number = random.uniform();
-      if (number < bad_below_ || number >= good_from_) settle(time, number < bad_below_);
+      if (number < limits_.bad_below || number >= limits_.good_from)
+        settle(time, number < limits_.bad_below);
       time += quick_exponential(random) * tick_ms_;
     }
   }
@@ -83,8 +71,7 @@ class FadeClock {
 
   Random random_;
   double tick_ms_;
-  double bad_below_;
-  double good_from_;
+  TickLimits limits_;
 };
 
 }  // namespace
@@ -95,11 +82,26 @@ SeatLink::SeatLink(const RadioLink& link, double placement, std::size_t mode)
                  link.thresholds_db[std::min(mode, link.thresholds_db.size() - 1)]),
       is_independent_(link.is_independent) {}
 
-TwoStateChain SeatLink::chain_at(double margin_db) const {
+TwoStateChain SeatLink::chain(int drift_step) const {
   if (is_independent_) return {.bad_share = mean_loss()};
+  const double margin_db = margin_db_ + propagation_->drift().offset_db(drift_step);
   if (const std::optional<Fading>& fading = propagation_->fading())
     return fading->chain_at(margin_db);
   return {.bad_share = propagation_->loss_at(margin_db)};
+}
+
+TickLimits SeatLink::limits(int drift_step) const {
+  const TwoStateChain states = chain(drift_step);
+  const std::optional<double> ms = tick_ms();
+  const double settles = ms && !states.is_memoryless() ? states.forget_rate * *ms : 1;
+  const double bad_below = settles * states.bad_share;
+  return {bad_below, bad_below + std::max(1 - settles, 0.0)};
+}
+
+std::optional<double> SeatLink::tick_ms() const {
+  const std::optional<Fading>& fading = propagation_->fading();
+  if (!fading || is_independent_) return std::nullopt;
+  return 1 / fading->ticks_per_ms();
 }
 
 void SeatLink::draw(const Random& random, double start_ms, std::span<const double> slots_ms,
@@ -111,16 +113,13 @@ void SeatLink::draw(const Random& random, double start_ms, std::span<const doubl
     return static_cast<std::uint32_t>(found - slots_ms.begin());
   };
 
-  const auto draw_spell = [&](const Random& spell, std::uint32_t begin, std::uint32_t end) {
-    const double offset_db =
-        drifts() ? propagation_->drift().deviation_db * gaussian(spell.fork(kDriftOffset)) : 0;
-    const TwoStateChain states = chain_at(margin_db_ + offset_db);
-    const std::optional<Fading>& fading = propagation_->fading();
-    if (states.bad_share <= 0) return;
-    if (states.bad_share >= 1) {
+  const auto draw_spell = [&](Random spell, std::uint32_t begin, std::uint32_t end) {
+    const TickLimits its = limits(drifts() ? SlowDrift::draw_step(spell) : 0);
+    if (its.good_from <= 0) return;
+    if (its.bad_below >= 1) {
       lose(begin, end);
-    } else if (fading && !is_independent_) {
-      const FadeClock ticks(states, fading->ticks_per_ms(), spell.fork(kTicks));
+    } else if (const std::optional<double> mean_ms = tick_ms()) {
+      const FadeClock ticks(its, *mean_ms, random.fork(kTicks));
       const auto fade = [&](double from, double to) {
         const std::uint32_t first = first_past(begin, end, [&](double ms) { return ms < from; });
         lose(first, first_past(first, end, [&](double ms) { return ms < to; }));
@@ -129,13 +128,13 @@ void SeatLink::draw(const Random& random, double start_ms, std::span<const doubl
     } else {
       Random errors = spell.fork(kBlockErrors).fork(std::bit_cast<std::uint64_t>(start_ms));
       for (std::uint32_t slot = begin; slot < end; ++slot) {
-        if (errors.uniform() < states.bad_share) lose(slot, slot + 1);
+        if (errors.uniform() < its.bad_below) lose(slot, slot + 1);
       }
     }
   };
 
   const double phase = random.fork(kDriftPhase).uniform();
-  const double spells_per_ms = drifts() ? 1 / (1000 * propagation_->drift().every_s) : 0;
+  const double spells_per_ms = drifts() ? 1 / spell_ms() : 0;
   const auto spell_at = [&](double ms) {
     return static_cast<std::uint64_t>(ms * spells_per_ms + phase);
   };

@@ -1,4 +1,4 @@
-// What one seat's SINR loses in one mode. Phones and the planner's samples both draw it here.
+// What one seat's SINR loses in one mode.
 //
 // A phone has one Poisson clock, and each tick has one uniform number. A low number starts a fade
 // and a high one ends it, by limits that follow from the margin:
@@ -7,7 +7,7 @@
 //   fast mode     |   bad   |       stays as it is       |  good  |
 //
 // So each mode is exactly a two-state chain, and a sturdy mode's fades lie within a fast one's.
-// Each spell of the drift has a clock of its own.
+// The clock thus gives a state for every margin at every time, and the drift only picks the margin.
 #pragma once
 
 #include <cstdint>
@@ -20,6 +20,11 @@
 
 namespace layercast::inline channel {
 
+struct TickLimits {
+  double bad_below = 0;
+  double good_from = 0;
+};
+
 // Refers to the link's propagation.
 class SeatLink {
  public:
@@ -31,8 +36,12 @@ class SeatLink {
   double mean_loss() const { return propagation_->mean_loss_at(margin_db_); }
   bool drifts() const { return !is_independent_ && propagation_->drifts(); }
   bool is_memoryless() const { return !drifts() && chain().is_memoryless(); }
-  // The whole law, unless it drifts.
-  TwoStateChain chain() const { return chain_at(margin_db_); }
+  // During one spell of the drift. Without any, it is the whole law.
+  TwoStateChain chain(int drift_step = 0) const;
+  TickLimits limits(int drift_step) const;
+  // From one tick to the next, on average. Without fading, each slot has one tick instead.
+  std::optional<double> tick_ms() const;
+  double spell_ms() const { return 1000 * propagation_->drift().every_s; }
 
   // For slots that start at these rising times after `start_ms` of the run. `random` names the
   // phone, and is the same for all its blocks and modes.
@@ -40,8 +49,6 @@ class SeatLink {
             const Lose& lose) const;
 
  private:
-  TwoStateChain chain_at(double margin_db) const;
-
   const Propagation* propagation_;
   double margin_db_;
   bool is_independent_;

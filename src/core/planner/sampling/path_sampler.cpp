@@ -57,6 +57,7 @@ PathSampler::PathSampler(const UsedSlots& slots, const PathMix& mix, std::uint8_
   std::iota(all_slots_.begin(), all_slots_.end(), 0);
   const bool leans = mix.rarity < 1 && slots.size() > 0;
   if (leans) lean({mix.phones.front(), mode}, slots, mix.rarity);
+  SeatLanes::Links links;
   for (std::size_t word = 0; word < kLaneWords; ++word) {
     const PhoneChannel channel(mix.phones[word], mode);
     for (std::size_t part = 0; part < PhoneChannel::kChains && !leans; ++part) {
@@ -70,8 +71,7 @@ PathSampler::PathSampler(const UsedSlots& slots, const PathMix& mix, std::uint8_
     for (std::uint32_t slot = 0; slot < slots.size() && channel.blur > 0; ++slot) {
       if (channel.blurs(slots, slot)) blurred_[word].push_back(slot);
     }
-    radio_links_[word] = channel.radio;
-    if (channel.radio && slots_ms_.empty()) slots_ms_ = slots.ms;
+    if (word == 0 || !mix.is_one_phone) links.push_back(channel.radio);
     if (!channel.trace) continue;
     if (word > 0 && mix.is_one_phone) {
       traces_[word] = traces_.front();
@@ -79,6 +79,8 @@ PathSampler::PathSampler(const UsedSlots& slots, const PathMix& mix, std::uint8_
       traces_[word] = std::make_shared<TraceLanes>(channel.trace, channel.trace_interval_ms, slots);
     }
   }
+  if (std::ranges::any_of(links, &std::optional<SeatLink>::has_value))
+    seats_.emplace(links, slots.ms);
   for (ChainTable& table : tables_) {
     for (const Chances& turn : table.turns)
       table.scales.push_back(
@@ -121,28 +123,6 @@ float PathSampler::weight_for(std::int32_t lost) {
   return weights_[lost];
 }
 
-// They never lean, since all modes must share the weights. Each outage marks only its two ends.
-void PathSampler::draw_radio_links(const Random& random, PathBatch& batch) {
-  std::ranges::fill(lost_, Lanes());
-  for (std::size_t lane = 0; lane < kLanes; ++lane) {
-    const std::size_t word = lane / kWordLanes;
-    const std::uint64_t bit = std::uint64_t{1} << lane % kWordLanes;
-    const auto mark = [&](std::uint32_t begin, std::uint32_t end) {
-      if (begin < lost_.size()) lost_[begin].words[word] ^= bit;
-      if (end < lost_.size()) lost_[end].words[word] ^= bit;
-    };
-    if (const std::optional<SeatLink>& link = radio_links_[word])
-      link->draw(random.fork(lane), 0, slots_ms_, std::cref(mark));
-  }
-  Lanes is_out;
-  for (std::size_t slot = 0; slot < lost_.size(); ++slot) {
-    for (std::size_t word = 0; word < kLaneWords; ++word) {
-      is_out.words[word] ^= lost_[slot].words[word];
-      batch.heard[slot].words[word] &= ~is_out.words[word];
-    }
-  }
-}
-
 void PathSampler::draw(std::uint64_t key, std::uint64_t trace_key, double later_ms,
                        PathBatch& batch) {
   Lanes all;
@@ -162,7 +142,7 @@ void PathSampler::draw(std::uint64_t key, std::uint64_t trace_key, double later_
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
     batch.weight[lane] = weights_.empty() ? 1 : weight_for(lost_to_chains[lane]);
   }
-  if (!slots_ms_.empty()) draw_radio_links(random, batch);
+  if (seats_) seats_->draw(random, batch.heard);
 
   // The words fill the gaps between one word's lanes, and go round the loop from different places.
   Random offsets(Stream::kPlanSearch, {trace_key, trace_key});

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/planner/sampling/seat_lanes.h"
 #include "core/planner/sampling/tilted_chain.h"
 #include "core/planner/sampling/trace_lanes.h"
 
@@ -43,14 +44,12 @@ class PathSampler {
  private:
   void lean(const PhoneChannel& channel, const UsedSlots& slots, double rarity);
   float weight_for(std::int32_t lost);
-  void draw_radio_links(const Random& random, PathBatch& batch);
 
   // The chains, and then the independent loss.
   std::array<ChainTable, PhoneChannel::kChains + 1> tables_;
   std::array<std::shared_ptr<const TraceLanes>, kLaneWords> traces_;
-  std::array<std::optional<SeatLink>, kLaneWords> radio_links_;
-  // Empty unless some word has such a link.
-  std::vector<double> slots_ms_;
+  // These never lean, since all modes must share the weights.
+  std::optional<SeatLanes> seats_;
   // For each word, the slots that it never hears.
   std::array<std::vector<std::uint32_t>, kLaneWords> blurred_;
   Tilts tilts_{};

@@ -68,10 +68,10 @@ TEST(RadioOdds, TheRecursionNeedsThePacketsOfTheChain) {
 
 TEST(SlowRadioOdds, ThosePacketsAreEnoughUnderTrueFading) {
   for (const Fading fading : {Fading{0.5, 0}, Fading{2, 0}, Fading{2, 4}}) {
-    const std::uint32_t packets = packets_needed(6, fading);
+    const std::uint32_t packets = packets_needed(10, fading);
     // Three standard errors above 0.5%.
-    EXPECT_LT(failure_of_true_fading(6, fading, packets), 0.0065) << fading.doppler_hz;
-    EXPECT_GT(failure_of_true_fading(6, fading, kSources + 2), 0.05);
+    EXPECT_LT(failure_of_true_fading(10, fading, packets), 0.0065) << fading.doppler_hz;
+    EXPECT_GT(failure_of_true_fading(10, fading, kSources), 0.05);
   }
 }
 

@@ -1,0 +1,221 @@
+#include "core/planner/sampling/seat_lanes.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "core/channel/slot_bits.h"
+
+namespace layercast::inline planner {
+namespace {
+
+enum LanesFork : std::uint8_t { kTickTimes, kTickNumbers, kSpellPhases, kSpellSteps };
+
+constexpr int kDigits = 32;
+
+// For each word, a square of bits.
+using Squares = std::array<Lanes, kWordLanes>;
+
+// Swaps ever smaller blocks across the diagonal.
+template <typename Part>
+void transpose(Part part, Squares& rows) {
+  std::uint64_t mask = 0xffffffff;
+  for (std::size_t half = kWordLanes / 2; half > 0; half /= 2, mask ^= mask << half) {
+    for (std::size_t row = 0; row < kWordLanes; ++row) {
+      if ((row & half) != 0) continue;
+      const auto differs = (part.of(rows[row]) >> half ^ part.of(rows[row + half])) & mask;
+      part.of(rows[row]) ^= differs << half;
+      part.of(rows[row + half]) ^= differs;
+    }
+  }
+}
+
+template <typename Part>
+bool has_any(const typename Part::Vector& lanes) {
+  std::uint64_t any = 0;
+  for (std::size_t word = 0; word < Part::kWords; ++word) any |= lanes[word];
+  return any != 0;
+}
+
+// What one tick does. Each digit of its numbers is SplitMix64's output at a place of its own. So
+// the numbers do not depend on how many digits, or which other ticks, are looked at. One that ties
+// with a limit in all digits counts as below it, which errs towards loss.
+template <typename Part>
+struct LanesTick {
+  using Vector = typename Part::Vector;
+
+  LanesTick(Part part, const Squares& limits, std::uint64_t seed, std::int64_t tick) {
+    constexpr std::uint64_t kStep = 0x9e3779b97f4a7c15;
+    constexpr int kUsualDigits = 12;
+    Vector place{};
+    for (std::size_t word = 0; word < Part::kWords; ++word)
+      place[word] = (part.first_word + word) * kDigits * kStep;
+    place += seed + static_cast<std::uint64_t>(tick) * kLaneWords * kDigits * kStep;
+    Vector ties_low = ~Vector{};
+    Vector ties_high = ties_low;
+    for (int digit = 1; digit <= kDigits; ++digit, place += kStep) {
+      Vector bits = (place ^ place >> 30) * 0xbf58476d1ce4e5b9;
+      bits = (bits ^ bits >> 27) * 0x94d049bb133111eb;
+      bits ^= bits >> 31;
+      const Vector& low = part.of(limits[2 * kDigits - digit]);
+      const Vector& high = part.of(limits[kDigits - digit]);
+      turns_bad |= ties_low & low & ~bits;
+      stays_bad |= ties_high & high & ~bits;
+      ties_low &= ~(low ^ bits);
+      ties_high &= ~(high ^ bits);
+      if (digit >= kUsualDigits && !has_any<Part>(ties_low | ties_high)) return;
+    }
+    turns_bad |= ties_low;
+    stays_bad |= ties_high;
+  }
+
+  Vector turns_bad{};
+  Vector stays_bad{};
+};
+
+// From tick `first` on, whose states follow from the last tick that settled each lane.
+void run_ticks(Squares& limits, std::uint64_t seed, std::int64_t first, std::span<Lanes> states) {
+  for_each_lane_part([&]<typename Part>(Part part) {
+    transpose(part, limits);
+    typename Part::Vector bad{};
+    typename Part::Vector open = ~bad;
+    for (std::int64_t back = first; has_any<Part>(open); --back) {
+      const LanesTick tick(part, limits, seed, back);
+      bad |= open & tick.turns_bad;
+      open &= tick.stays_bad & ~tick.turns_bad;
+    }
+    part.of(states.front()) = bad;
+    for (std::int64_t later = 1; later < std::ssize(states); ++later) {
+      const LanesTick tick(part, limits, seed, first + later);
+      part.of(states[later]) = bad = tick.turns_bad | (bad & tick.stays_bad);
+    }
+  });
+}
+
+std::uint64_t digits_of(double chance) {
+  return static_cast<std::uint64_t>(std::clamp(chance * 0x1p32, 0.0, 0x1p32 - 1));
+}
+
+}  // namespace
+
+// One spell of each lane's drift.
+struct SeatLanes::Spells {
+  Squares limits;
+  PerLane<double> ends_ms{};
+  PerLane<std::uint32_t> end_slots{};
+  // The slots that lie in any of them.
+  std::uint32_t begin = 0;
+  std::uint32_t end = 0;
+};
+
+std::uint64_t SeatLanes::Seat::limits_at(int drift_step) {
+  std::optional<std::uint64_t>& known = limits[std::ssize(limits) / 2 + drift_step];
+  if (!known) {
+    const TickLimits its = link ? link->limits(drift_step) : TickLimits();
+    known = digits_of(its.bad_below) << kDigits | digits_of(its.good_from);
+  }
+  return *known;
+}
+
+SeatLanes::SeatLanes(const Links& links, std::span<const double> slots_ms)
+    : slots_ms_(slots_ms.begin(), slots_ms.end()),
+      ticks_(slots_ms.size()),
+      edges_(slots_ms.size() + 1) {
+  for (const std::optional<SeatLink>& link : links) {
+    seats_.push_back({link});
+    seats_.back().limits.resize(link && link->drifts() ? 2 * SlowDrift::kMostSteps + 1 : 1);
+  }
+}
+
+void SeatLanes::count_ticks(const Random& random) {
+  std::vector<double> gaps(kWordLanes);
+  for (std::size_t word = 0; word < kLaneWords; ++word) {
+    const std::optional<SeatLink>& link = seat_of(word).link;
+    const std::optional<double> tick_ms = link ? link->tick_ms() : std::nullopt;
+    if (!tick_ms) {
+      for (std::uint32_t slot = 0; slot < ticks_.size(); ++slot) ticks_[slot][word] = slot;
+      continue;
+    }
+    Random times = random.fork(word);
+    std::uint32_t ticks = 0;
+    // Many at a time, so that none waits for the loop below to guess its end.
+    const auto next_gap = [&] {
+      if (ticks % kWordLanes == 0)
+        std::ranges::generate(gaps, [&] { return quick_exponential(times) * *tick_ms; });
+      return gaps[ticks % kWordLanes];
+    };
+    double next_ms = slots_ms_.front() + next_gap();
+    for (std::size_t slot = 0; slot < ticks_.size(); ++slot) {
+      for (; next_ms <= slots_ms_[slot]; next_ms += next_gap()) ++ticks;
+      ticks_[slot][word] = ticks;
+    }
+  }
+}
+
+// Returns whether some lane has yet another.
+bool SeatLanes::turn_to_next(Spells& spells, const Random& random) {
+  const auto slots = static_cast<std::uint32_t>(slots_ms_.size());
+  bool has_more = false;
+  spells.begin = slots;
+  spells.end = 0;
+  spells.limits = {};
+  Random steps = random;
+  for (std::size_t word = 0; word < kLaneWords; ++word) {
+    Seat& seat = seat_of(word);
+    if (!seat.link) continue;
+    const bool drifts = seat.link->drifts();
+    const double spell_ms = seat.link->spell_ms();
+    for (std::size_t bit = 0, lane = word * kWordLanes; bit < kWordLanes; ++bit, ++lane) {
+      const double end_ms = spells.ends_ms[lane] += spell_ms;
+      const std::uint32_t end =
+          drifts && end_ms <= slots_ms_.back()
+              ? std::ranges::lower_bound(slots_ms_, end_ms) - slots_ms_.begin()
+              : slots;
+      has_more |= end < slots;
+      const std::uint32_t begin = std::exchange(spells.end_slots[lane], end);
+      if (begin == end) continue;
+      spells.limits[bit].words[word] = seat.limits_at(drifts ? SlowDrift::draw_step(steps) : 0);
+      edges_[begin].words[word] ^= std::uint64_t{1} << bit;
+      edges_[end].words[word] ^= std::uint64_t{1} << bit;
+      spells.begin = std::min(spells.begin, begin);
+      spells.end = std::max(spells.end, end);
+    }
+  }
+  return has_more;
+}
+
+void SeatLanes::lose_in(Spells& spells, std::uint64_t seed, std::span<Lanes> heard) {
+  if (spells.begin >= spells.end) return;
+  const std::uint32_t first = std::ranges::min(ticks_[spells.begin]);
+  bad_after_tick_.resize(std::ranges::max(ticks_[spells.end - 1]) - first + 1);
+  run_ticks(spells.limits, seed, first, bad_after_tick_);
+  const std::span<const Lanes> bad = bad_after_tick_;
+  Lanes is_in;
+  for (std::uint32_t slot = spells.begin; slot < spells.end; ++slot) {
+    for (std::size_t word = 0; word < kLaneWords; ++word) {
+      is_in.words[word] ^= std::exchange(edges_[slot].words[word], 0);
+      heard[slot].words[word] &= ~(is_in.words[word] & bad[ticks_[slot][word] - first].words[word]);
+    }
+  }
+  edges_[spells.end] = {};
+}
+
+void SeatLanes::draw(const Random& random, std::span<Lanes> heard) {
+  if (slots_ms_.empty()) return;
+  count_ticks(random.fork(kTickTimes));
+  Spells spells;
+  Random phases = random.fork(kSpellPhases);
+  for (std::size_t word = 0; word < kLaneWords; ++word) {
+    const std::optional<SeatLink>& link = seat_of(word).link;
+    if (!link || !link->drifts()) continue;
+    for (double& end_ms : std::span(spells.ends_ms).subspan(word * kWordLanes, kWordLanes))
+      end_ms = slots_ms_.front() - phases.uniform() * link->spell_ms();
+  }
+  bool has_more = true;
+  for (std::uint64_t spell = 0; has_more; ++spell) {
+    has_more = turn_to_next(spells, random.fork(kSpellSteps).fork(spell));
+    lose_in(spells, random.fork(kTickNumbers).next(), heard);
+  }
+}
+
+}  // namespace layercast::inline planner
