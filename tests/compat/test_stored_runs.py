@@ -21,6 +21,8 @@ PLAN_HEAD = struct.Struct("<4xI28xI")  # The format, and how many layers follow.
 PLAN_LAYERS = {2: struct.Struct("<19xI5x"), 3: struct.Struct("<28xI")}
 # By run, the `multiply_adds` and `dependent` of each replayed layer in groups, as 0.4.0 gave them.
 WORK_IN_GROUPS = json.loads((HERE / "0.3.0/work-in-groups.json").read_text())
+# By release and run, the `multiply_adds` of each replayed layer in rounds, as 0.6.0 gives them.
+WORK_IN_ROUNDS = json.loads((HERE / "work-in-rounds.json").read_text())
 # Those releases left `mode_loss` out of `mean_loss`. Each group's worst seats, then each replay.
 MEAN_LOSSES_WITH_MODES = {
     "0.3.0": (
@@ -92,6 +94,7 @@ def test_a_stored_run_reads_as_it_did(run: Path) -> None:
             for part in then["verdict"], *then["verdict"].get("channel_events", []):
                 clear_shares(part["groups"][index])
     work = iter(WORK_IN_GROUPS.get(run.name, []))
+    work_in_rounds = iter(WORK_IN_ROUNDS.get(f"{run.parent.name}/{run.name}", []))
     for replay in then["explain"]:
         grouped = layers_with(run, replay["segment"], in_format=2, more_than=1)
         in_rounds = layers_with(run, replay["segment"], in_format=3, more_than=0)
@@ -99,6 +102,5 @@ def test_a_stored_run_reads_as_it_did(run: Path) -> None:
             if layer["layer"] - 1 in grouped:  # The general decoder does other work.
                 layer["multiply_adds"], layer["dependent"] = next(work)
             if layer["layer"] - 1 in in_rounds:  # It solves the same rows in another order.
-                was_run = layer["verified"] or replay["cause"] == "failed"
-                layer["multiply_adds"] = pytest.approx(was_run * layer["multiply_adds"], rel=0.2)
+                layer["multiply_adds"] = next(work_in_rounds)
     assert list(differences(then, readings(PROGRAM, run))) == []
