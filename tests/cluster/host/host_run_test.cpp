@@ -156,6 +156,19 @@ TEST_F(HostRunTest, SlotsThatComeEarlyAreDecodedAndTheRunEndsWhenAllIsIn) {
   }
 }
 
+TEST_F(HostRunTest, ADoubtLongerThanTheDeadlineCostsABlockThatHasBegunNothing) {
+  start(1, 500, 60'000);
+  doubt = kLead / 4 - 10ms;
+  air(0);
+  set_time(-100ms);
+  set_time(1ms);
+  EXPECT_EQ(host->obstacle(), "");
+  doubt = 100s;
+  set_time(400ms);
+  finish();
+  EXPECT_EQ(batches.at(0).outcomes, run.simulate(0));
+}
+
 TEST_F(HostRunTest, ASlowFirstAnswerOnlyDelaysABlock) {
   started_ago = 1h;
   start(1, 50, 60'000);
