@@ -2,7 +2,6 @@
 
 import collections
 import sys
-import uuid
 
 from cases.harness.case import (
     BUG,
@@ -16,7 +15,6 @@ from cases.harness.case import (
     enter_namespaces,
     finish,
     need,
-    write,
 )
 from cases.harness.cluster import FORTY_PHONES, small_cluster
 from cases.harness.commands import (
@@ -151,25 +149,11 @@ def test_a_cut_before_a_reboot_leaves_no_doubt():
     With --control, only its process is restarted.
     """
 
-    def reboot_next(node):
-        """Its next process finds another boot id, as after a loss of power."""
-        boot_id = write("boot_id", f"{uuid.uuid4()}\n")
-        mount = f"mount --bind {boot_id} /proc/sys/kernel/random/boot_id"
-        node._command = [
-            "unshare",
-            "--mount",
-            "sh",
-            "-ec",
-            f'{mount}; exec "$@"',
-            "sh",
-            *node._command,
-        ]
-
     cluster = LabCluster(2).start()
     run = cluster.air("run", "--segments=10")
     host = cluster.lab.nodes["host-1"]
     if not CONTROL:
-        reboot_next(host)
+        cluster.reboot_next("host-1")
     cluster.strike(on("host-1", Kind.KILL, 6, 7), run)
     run.at(2)
     # The lab's own cuts spare the operator.

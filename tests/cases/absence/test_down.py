@@ -185,12 +185,13 @@ def test_a_death_before_air_time_is_down():
         )
         if before_air:
             need(wait_for(lambda: "the cluster's run" in cluster.log("host-2"), 30), "no run came")
-            # All but the spare are ready within a second. `run` then waits 5 s for it. It would not
-            # start without a dead host, but takes 3 s to miss one that stands still.
-            time.sleep(4)
+            # All but the spare are ready within a second. `run` then waits up to 5 s for it. It
+            # would not start without a dead host, but takes 3 s to miss one that stands still.
+            time.sleep(3)
             cluster.signal(signal.SIGSTOP, "host-2")
-            need(wait_for(lambda: "Starting although" in run.said, 15), "the run did not start")
-            cluster.kill("host-2")
+            cluster.start("collector-3")
+            need(wait_for(lambda: "the run time is" in cluster.log("host-1"), 30), "no start came")
+            cluster.kill("host-2", "collector-3")
             need("the run time is" not in cluster.log("host-2"), "host-2 had learnt the time")
             run.on_air()
         else:

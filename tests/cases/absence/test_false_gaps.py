@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 import uuid
+from collections import Counter
 
 from cases.harness.case import (
     BUG,
@@ -33,42 +34,34 @@ from promises.metrics import read_counters
 
 @fault_case("B220")
 def test_a_loss_of_power_hides_no_acknowledged_miss():
-    """A burst of radio loss costs a host's phones their target in one segment, so the run is
-    `broken`. Both towers pause for 1.2 s, and the host loses power after the collectors have
-    taken that batch. Faults must not turn `broken` into `kept`.
+    """A burst of radio loss costs a host's phones their target, so the run is `broken`. Both towers
+    pause for about 1.2 s, and the host loses power after the collectors have taken those batches.
+    Faults must not turn `broken` into `kept`, nor any of those misses into `down`.
 
-    With --control, the towers do not pause.
+    With --control, the batches are confirmed before the towers pause.
     """
-    # Segment 11 alone. A miss before the pause would be confirmed, and break the run anyway.
-    BURST = '[[event]]\nat_s = 2.75\nfor_s = 0.25\ngroup = "*"\nloss = 0.5\n'
-
-    def reboot_next(node):
-        """Its next process finds another boot id, as after a loss of power."""
-        boot_id = write("boot_id", f"{uuid.uuid4()}\n")
-        mount = f"mount --bind {boot_id} /proc/sys/kernel/random/boot_id"
-        node._command = [
-            "unshare",
-            "--mount",
-            "sh",
-            "-ec",
-            f'{mount}; exec "$@"',
-            "sh",
-            *node._command,
-        ]
+    # These are decoded at 2.5, 2.75 and 3 s, and the last is sealed at 3.5 s.
+    STRUCK = range(9, 12)
+    BURST = '[[event]]\nat_s = 2.25\nfor_s = 0.75\ngroup = "*"\nloss = 0.3\n'
 
     cluster = LabCluster(1).start()
     scenario = write("burst.toml", (DATA / "one-group.toml").read_text() + BURST)
     options = *no_head_start(deadline_ms=250, seconds=10), "--set=budget=130"
-    need(simulate(scenario, *options)["verdict"] == "broken", "the burst does not break the run")
-    reboot_next(cluster.lab.nodes["host-1"])
-    pause = [] if CONTROL else on(TOWERS, Kind.PAUSE, 2.9, 4.1)
-    # Segment 11 is decoded just after 3 s, and sealed at 3.5 s.
-    faults = pause + on("host-1", Kind.KILL, 4, 5)
-    verdict = cluster.rehearse("run", faults, *options, scenario=scenario)
+    need(simulate(scenario, *options, out="calm")["verdict"] == "broken", "the burst is too weak")
+    run = cluster.air("run", *options, scenario=scenario)
+    run.at(4 if CONTROL else 2.3)
+    cluster.lose_power_unconfirmed(STRUCK[-1])
+    verdict = run.result()
     cluster.tell("run", verdict)
-    confirmed = any(row.layer for row in rows("run") if row.segment == 11)
-    need(CONTROL or not confirmed, "the batch was confirmed in spite of the pause")
-    conclude(verdict["verdict"] != "kept", f"{verdict['headline']}; present {verdict['causes']}")
+    struck = [row for row in rows("run") if row.segment in STRUCK]
+    confirmed = {row.segment for row in struck if row.layer}
+    need(CONTROL or confirmed != {*STRUCK}, "the batches were confirmed in spite of the pause")
+    misses = {(row.segment, row.phone) for row in rows("calm") if row.layer < 2}
+    fates = Counter(row.absent or row.cause for row in struck if (row.segment, row.phone) in misses)
+    conclude(
+        verdict["verdict"] != "kept" and not fates["down"],
+        f"{verdict['headline']}; the burst's misses are {dict(fates)}",
+    )
 
 
 @fault_case("J200")

@@ -1,11 +1,11 @@
 """Sound decodes are confirmed as on time, whatever else is slow or gone."""
 
+import contextlib
 import signal
 import subprocess
 import sys
 import threading
 import time
-import uuid
 
 from cases.harness import lab
 from cases.harness.case import (
@@ -20,13 +20,12 @@ from cases.harness.case import (
     finish,
     need,
     wait_for,
-    write,
 )
 from cases.harness.cluster import TOWERS, bare_cluster
 from cases.harness.commands import harm, no_head_start, rows, sets, spoilt, summary
 from cases.harness.lab import LabCluster, on
 from cases.harness.processes import send, start
-from cases.harness.runs import STAND, Run
+from cases.harness.runs import STAND, Run, silent_hosts
 from cases.harness.schedule import rehearse
 from cases.harness.shim import OwnClock
 from cases.marks import fault_case
@@ -34,6 +33,39 @@ from promises.faults import Kind
 from promises.lab.conditions import Conditions
 from promises.lab.network import HUB, Network
 from promises.lab.tools import compile_c
+from promises.run_directory import RunDirectory
+
+
+@contextlib.contextmanager
+def unplugged(cluster, name):
+    """The lab's own cuts spare the operator. This drops all that enters or leaves the machine."""
+    node = cluster.lab.nodes[name].node
+    rules = """add table ip cut
+    add chain ip cut in { type filter hook input priority 0; }
+    add rule ip cut in iifname != "lo" drop"""
+    subprocess.run([*Network.inside(node), "nft", "-f", "-"], input=rules, text=True, check=True)
+    with cluster.lab._network._filtering([f"ip saddr {node.address} drop"]):
+        yield
+    subprocess.run([*Network.inside(node), "nft", "delete table ip cut"], check=True)
+
+
+def conclude_all_is_confirmed(out, verdict):
+    """Under a deadline so short that the machine's stalls cost decodes. A host that saw the stall
+    puts those in doubt itself, with the layers that they had. A doubt about its clock takes layers.
+    """
+    run = RunDirectory(out)
+    hosts, segments = run.settings.hosts, range(run.settings.segments)
+    sealed = {(n, batch.host): batch.layers for n in segments for batch in run.batches(n)}
+    if silent_hosts(verdict):
+        finish(BUG, summary(verdict))
+    decoded = min(sum(sealed[n, host].any() for n in segments) for host in range(hosts))
+    need(decoded > len(segments) / 2, f"few decodes were in time: {summary(verdict)}")
+    taken = sum(
+        row.layer < sealed[row.segment, row.phone % hosts][row.phone // hosts]
+        for row in rows(out)
+        if row.cause == "in_doubt"
+    )
+    conclude(not taken, f"{taken} outcomes lost their layers to a doubt; {summary(verdict)}")
 
 
 @fault_case("B120")
@@ -78,41 +110,21 @@ def test_a_host_back_in_the_next_run_confirms_the_last():
 
     With --control, it is back before the next run begins.
     """
-
-    def unplug(cluster, run, name, start, end):
-        """The lab's own cuts spare the operator. This drops all that enters or leaves the
-        machine.
-        """
-        inside = Network.inside(cluster.lab.nodes[name].node)
-        rules = """add table ip cut
-        add chain ip cut in { type filter hook input priority 0; }
-        add rule ip cut in iifname != "lo" drop"""
-
-        def strike():
-            run.at(start)
-            subprocess.run([*inside, "nft", "-f", "-"], input=rules, text=True, check=True)
-            with cluster.lab._network._filtering([f"ip saddr {address} drop"]):
-                run.at(end)
-            subprocess.run([*inside, "nft", "delete table ip cut"], check=True)
-
-        address = cluster.lab.nodes[name].node.address
-        thread = threading.Thread(target=strike, daemon=True)
-        thread.start()
-        return thread
-
     cluster = LabCluster(2).start()
     first = cluster.air("first", "--segments=8", wait_s=8)
-    cut = unplug(cluster, first, "host-1", 3, 24)
-    need(first.result()["hosts_gone"] == ["host-1"], "the cut hid no report")
-    if CONTROL:
-        cut.join()
-        time.sleep(4)
-    second = cluster.run("second", "--segments=2", "--wait=30", "--min-hosts=1")
-    log = cluster.home / "nodes/host-2/log"
-    need(wait_for(lambda: log.read_text().count("the cluster's run") == 2, 30), "no second run")
-    need(CONTROL or cut.is_alive(), "the cut ended before the second run began")
+    first.at(3)
+    with contextlib.ExitStack() as cut:
+        cut.enter_context(unplugged(cluster, "host-1"))
+        need(silent_hosts(first.result()) == ["host-1"], "the cut hid no report")
+        if CONTROL:
+            first.at(24)
+            cut.close()
+            time.sleep(4)
+        second = cluster.run("second", "--segments=2", "--wait=30", "--min-hosts=1")
+        log = cluster.home / "nodes/host-2/log"
+        need(wait_for(lambda: log.read_text().count("the cluster's run") == 2, 30), "no second run")
+        first.at(24)
     second.result()
-    cut.join()
     verdict = cluster.fetched("first")
     cluster.tell("first", verdict)
     conclude(
@@ -157,7 +169,7 @@ def test_a_slow_uplink_leaves_no_doubt_with_a_short_deadline():
     def prepare_delay(node, line):
         """What is routed to the device `slow` leaves the machine that much later."""
         steps = f"""ip tuntap add dev slow mode tun
-        ip link set slow mtu 9000 txqueuelen 30000 up
+        ip link set slow txqueuelen 30000 up
         cd /proc/sys/net/ipv4
         echo 1 | tee ip_forward > conf/all/accept_local
         echo 0 | tee conf/all/rp_filter > conf/slow/rp_filter
@@ -176,10 +188,7 @@ def test_a_slow_uplink_leaves_no_doubt_with_a_short_deadline():
         subprocess.run([*Network.inside(host), *route.split()], check=True)
     verdict = run.result()
     cluster.tell("run", verdict)
-    conclude(
-        not verdict["causes"].get("in_doubt"),
-        f"{verdict['verdict']}; present {verdict['causes']}; {verdict['reasons'][-1:]}",
-    )
+    conclude_all_is_confirmed(run.out, verdict)
 
 
 @fault_case("B223")
@@ -198,8 +207,9 @@ def test_distant_towers_leave_no_doubt_without_the_operator():
         scenario=DATA / "one-group.toml",
         receivers=1,
         options=["--phones=40", "--set=group.*.burst_ms=0.75"],
+        home=TMP / "trial",
     )
-    conclude(not verdict["causes"].get("in_doubt"), summary(verdict))
+    conclude_all_is_confirmed(TMP / "trial/run", verdict)
 
 
 @fault_case("B227")
@@ -295,34 +305,21 @@ def test_a_pause_during_a_reading_changes_no_acknowledged_outcome():
 
 @fault_case("C31")
 def test_acknowledged_batches_keep_their_layers_after_a_loss_of_power():
-    """Both towers pause for 1.2 s, which is said to change no outcome. Just before they wake, a
-    host loses power. The batches that the collectors had acknowledged must not be `in_doubt`.
+    """Both towers pause for about 1.3 s, which is said to change no outcome. Just before they wake,
+    a host loses power. The batches that the collectors had acknowledged must not be `in_doubt`.
 
-    With --control, the towers do not pause.
+    With --control, the batches are confirmed before the towers pause.
     """
 
-    def reboot_next(node):
-        """Its next process finds another boot id, as after a loss of power."""
-        boot_id = write("boot_id", f"{uuid.uuid4()}\n")
-        mount = f"mount --bind {boot_id} /proc/sys/kernel/random/boot_id"
-        node._command = [
-            "unshare",
-            "--mount",
-            "sh",
-            "-ec",
-            f'{mount}; exec "$@"',
-            "sh",
-            *node._command,
-        ]
-
     cluster = LabCluster(2).start()
-    reboot_next(cluster.lab.nodes["host-1"])
-    pause = [] if CONTROL else on(TOWERS, Kind.PAUSE, 2.9, 4.1)
     # Segment 5 is decoded just after 3 s, and sealed at 3.75 s.
     options = *no_head_start(deadline_ms=500, seconds=8), "--set=budget=130"
-    verdict = cluster.rehearse("run", pause + on("host-1", Kind.KILL, 4, 5), *options)
+    run = cluster.air("run", *options)
+    run.at(4 if CONTROL else 2.45)
+    cluster.lose_power_unconfirmed(5)
+    verdict = run.result()
     cluster.tell("run", verdict)
-    confirmed = any(row.layer for row in rows("run") if row.segment == 5)
+    confirmed = any(row.layer for row in rows("run") if row.segment == 5 and row.phone % 2 == 0)
     need(CONTROL or not confirmed, "the batch was confirmed in spite of the pause")
     doubted = {row.segment for row in rows("run") if row.cause == "in_doubt" and row.segment <= 5}
     conclude(not doubted, f"{verdict['verdict']}; in doubt {doubted}; {verdict['reasons'][-1:]}")
@@ -344,7 +341,7 @@ def test_a_restart_across_the_end_leaves_no_doubt():
     with cluster.lab._network._filtering(
         [f"ip {end} {address} drop" for end in ("saddr", "daddr")]
     ):
-        need(first.result()["hosts_gone"] == ["host-1"], "the cut hid no report")
+        need(silent_hosts(first.result()) == ["host-1"], "the cut hid no report")
         if not CONTROL and "--towers" not in sys.argv:
             with cluster.killed("host-1"):
                 pass
@@ -358,7 +355,7 @@ def test_a_restart_across_the_end_leaves_no_doubt():
     verdict = cluster.fetched("run")
     cluster.tell("run", verdict)
     conclude(
-        not verdict["causes"].get("in_doubt") and not verdict["hosts_gone"],
+        not verdict["causes"].get("in_doubt") and not silent_hosts(verdict),
         f"{verdict['verdict']}; present {verdict['causes']}; {verdict['reasons'][-1:]}",
     )
 
@@ -375,7 +372,7 @@ def test_a_slow_link_to_the_operator_leaves_no_doubt():
     def prepare_delay(node, line):
         """What is routed to the device `slow` leaves the machine 0.7 s later."""
         steps = f"""ip tuntap add dev slow mode tun
-        ip link set slow mtu 9000 txqueuelen 30000 up
+        ip link set slow txqueuelen 30000 up
         cd /proc/sys/net/ipv4
         echo 1 | tee ip_forward > conf/all/accept_local
         echo 0 | tee conf/all/rp_filter > conf/slow/rp_filter
@@ -413,7 +410,7 @@ def test_a_slow_uplink_leaves_no_doubt():
     def prepare_delay(node, line):
         """What is routed to the device `slow` leaves the machine 0.7 s later."""
         steps = f"""ip tuntap add dev slow mode tun
-        ip link set slow mtu 9000 txqueuelen 30000 up
+        ip link set slow txqueuelen 30000 up
         cd /proc/sys/net/ipv4
         echo 1 | tee ip_forward > conf/all/accept_local
         echo 0 | tee conf/all/rp_filter > conf/slow/rp_filter

@@ -540,7 +540,7 @@ def test_a_freeze_shows_although_members_at_other_addresses_share_it():
 def test_a_freeze_shows_although_the_way_back_slows_by_as_much():
     """A host's machine is frozen with its clock for 0.19 s, and from then on all that goes to
     it takes 0.2 s longer. With 0.15 s to decode, all that it plays afterwards is late, and must
-    not count.
+    not count, unless it notices the freeze and puts its clock right.
 
     With --control, nothing is delayed.
     """
@@ -564,6 +564,8 @@ def test_a_freeze_shows_although_the_way_back_slows_by_as_much():
     late = sorted(
         {row.segment for row in rows("run") if row.layer and not row.absent} & {*range(27, 60)}
     )
+    if verdict["absences"].get("paused"):
+        finish(RIGHT, f"{verdict['verdict']}; the host noticed the freeze")
     conclude(not late, f"{verdict['verdict']}; late and yet on time: segments {late}")
 
 

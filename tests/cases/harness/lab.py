@@ -6,16 +6,18 @@ import sqlite3
 import tempfile
 import threading
 import time
+import uuid
 from collections import defaultdict
 from pathlib import Path
 
-from cases.harness.case import DATA, PROGRAM, TMP, Unsure, enter_namespaces, need, wait_for
-from cases.harness.cluster import Operator
+from cases.harness.case import DATA, PROGRAM, TMP, Unsure, enter_namespaces, need, wait_for, write
+from cases.harness.cluster import COLLECTORS, TOWERS, Operator
 from cases.harness.commands import rows
 from promises.faults import Fault
 from promises.history import now
 from promises.lab.conditions import PERFECT
 from promises.lab.lab import Lab
+from promises.lab.node import stopped
 
 
 def on(targets, kind, start, end, *peers):
@@ -66,6 +68,30 @@ class LabCluster(Operator):
 
     def killed(self, node):
         return self.lab.nodes[node].killed()
+
+    def reboot_next(self, name):
+        """Its next process finds another boot id, as after a loss of power."""
+        boot_id = write("boot_id", f"{uuid.uuid4()}\n")
+        script = f'mount --bind {boot_id} /proc/sys/kernel/random/boot_id; exec "$@"'
+        node = self.lab.nodes[name]
+        node._command = ["unshare", "--mount", "sh", "-ec", script, "sh", *node._command]
+
+    def lose_power_unconfirmed(self, segment):
+        """The towers pause until host-1 has delivered that batch. It then loses power for 1 s."""
+        query = "SELECT 1 FROM reports JOIN writers ON number = writer WHERE host = 0"
+
+        def has_batch(collector):
+            file = self.data(collector) / "reports.db"
+            with contextlib.closing(sqlite3.connect(f"file:{file}?mode=ro", uri=True)) as database:
+                return bool(database.execute(f"{query} AND segment = ?", [segment]).fetchone())
+
+        self.reboot_next("host-1")
+        with contextlib.ExitStack() as down:
+            with stopped([pid for tower in TOWERS for pid in self.lab.nodes[tower].pids()]):
+                delivered = wait_for(lambda: sum(map(has_batch, COLLECTORS)) >= 2, 30, 0.02)
+                need(delivered, "the batch did not come")
+                down.enter_context(self.killed("host-1"))
+            time.sleep(1)
 
     def air(self, name, *options, wait_s=12, **how):
         return self.run(name, f"--wait={wait_s}", *options, **how).on_air()

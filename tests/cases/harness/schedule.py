@@ -28,9 +28,10 @@ def rehearse(
     scenario=CROWD,
     receivers=2,
     options=(),
+    home=None,
 ):
     """The verdict and the rows. A fault is (targets, kind, start, end, *peers), in run time."""
-    home = new_directory()
+    home = home or new_directory()
     options = [f"--segments={segments}", *sets(*settings), *options]
     order = json.dumps(
         [faults, hosts, options, network or {}, lodgers or {}, str(scenario), receivers]
