@@ -161,6 +161,11 @@ def _cuts_in_turn(spans: list[tuple[float, float]]) -> list[Fault]:
     ]
 
 
+def _from_openings(faults: list[Fault]) -> list[Fault]:
+    """Under NO_SLACK, a frame's last bundle leaves and a block opens at their whole seconds."""
+    return [fault.shifted(0.2) for fault in faults]
+
+
 def _unexcused(segments: int, faults: list[Fault], cause: str, hosts: int = 3) -> Schedule:
     must_see = [f"outcomes changed: {cause}"]
     return Schedule(segments, faults, must_see, ["outcomes absent: cut_off"], "broken", hosts=hosts)
@@ -293,10 +298,12 @@ SCHEDULES = {
     "zone_with_two_collectors_cut_off": _zone("collector-1", "collector-2", "host-1"),
     # The lead covers these, at whatever point of a segment they begin.
     "brief_cuts_and_pauses": Schedule(
-        22,
-        _cuts_in_turn([(0.55 + turn * 0.09, 1.7 + turn * 0.09) for turn in range(12)])
-        + on(TOWERS, Kind.PAUSE, 14.9, 16.05)
-        + on(TOWERS, Kind.CUT, 18.8, 19.95),
+        23,
+        _from_openings(
+            _cuts_in_turn([(0.55 + turn * 0.09, 1.7 + turn * 0.09) for turn in range(12)])
+            + on(TOWERS, Kind.PAUSE, 14.9, 16.05)
+            + on(TOWERS, Kind.CUT, 18.8, 19.95)
+        ),
         must_not_see=CHANGES + ABSENCES,
         options=NO_SLACK,
         conditions=DISTANT,
@@ -321,11 +328,13 @@ SCHEDULES = {
         conditions=DISTANT,
     ),
     "relays_without_slack": Schedule(
-        18,
-        on("host-1", Kind.PAUSE, 0.9, 3.2)
-        + on("host-2", Kind.KILL, 1.8, 2.6)
-        + on(FIRST_TIER, Kind.PAUSE, 5.8, 8.9)
-        + on(FIRST_TIER, Kind.KILL, 12.8, 14.3),
+        19,
+        _from_openings(
+            on("host-1", Kind.PAUSE, 0.9, 3.2)
+            + on("host-2", Kind.KILL, 1.8, 2.6)
+            + on(FIRST_TIER, Kind.PAUSE, 5.8, 8.9)
+            + on(FIRST_TIER, Kind.KILL, 12.8, 14.3)
+        ),
         must_see=["outcomes absent: down", "outcomes absent: paused"],
         options=NO_SLACK,
         conditions=DISTANT,
@@ -799,11 +808,13 @@ SCHEDULES = {
     ),
     # The lead would cover the towers' cuts, but has not grown back when a host's begins.
     "cuts_just_after_the_towers": Schedule(
-        16,
-        on(TOWERS, Kind.CUT, 0.7, 1.85)
-        + on("host-1", Kind.CUT, 1.8, 2.95)
-        + on(TOWERS, Kind.CUT, 6.6, 7.75)
-        + on("host-2", Kind.CUT, 7.7, 12.7),
+        17,
+        _from_openings(
+            on(TOWERS, Kind.CUT, 0.7, 1.85)
+            + on("host-1", Kind.CUT, 1.8, 2.95)
+            + on(TOWERS, Kind.CUT, 6.6, 7.75)
+            + on("host-2", Kind.CUT, 7.7, 12.7)
+        ),
         must_see=["outcomes absent: cut_off"],
         verdict=None,
         options=NO_SLACK,
@@ -861,8 +872,9 @@ SCHEDULES = {
         + on(THREE_HOSTS + SECOND_TIER, Kind.KILL, 3, 10),
         must_see=["outcomes absent: down"],
     ),
-    # The restarted host gets the time from afar, and is in doubt by more than the deadline.
-    # Its receivers then die, and stand still until just after a deadline.
+    # The restarted host gets the time from afar, and is in doubt by more than `deadline_ms`.
+    # The head start would hide what that costs, so no block may be withheld. Its receivers then
+    # die, and stand still from before an opening until just after that block's deadline.
     "operator_dies": Schedule(
         12,
         on(OPERATOR, Kind.KILL, 0.5, 0.5)
