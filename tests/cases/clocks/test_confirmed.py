@@ -106,7 +106,8 @@ def test_run_waits_for_a_host_that_was_cut_off_at_the_end():
 @fault_case("B121")
 def test_a_host_back_in_the_next_run_confirms_the_last():
     """A host is cut off near the end of a run, and is back only once the next run has begun. It
-    loses nothing and delivers every report, so a fetch of the first run must give `kept`.
+    loses nothing and delivers every report, so a fetch of the first run must give `kept`, and count
+    what it played from its lead.
 
     With --control, it is back before the next run begins.
     """
@@ -127,8 +128,10 @@ def test_a_host_back_in_the_next_run_confirms_the_last():
     second.result()
     verdict = cluster.fetched("first")
     cluster.tell("first", verdict)
+    # It had all of segment 3 a second before the cut, and played it a second after.
+    unconfirmed = any(row.absent == "cut_off" for row in rows("first") if row.segment <= 3)
     conclude(
-        verdict["verdict"] == "kept" and not silent_hosts(verdict),
+        verdict["verdict"] == "kept" and not silent_hosts(verdict) and not unconfirmed,
         f"{verdict['verdict']}; present {verdict['causes']}; {verdict['reasons'][-1:]}",
     )
 
