@@ -564,7 +564,7 @@ def test_a_freeze_shows_although_the_way_back_slows_by_as_much():
     late = sorted(
         {row.segment for row in rows("run") if row.layer and not row.absent} & {*range(27, 60)}
     )
-    if verdict["absences"].get("paused"):
+    if any(row.absent == "paused" for row in rows("run") if row.segment in range(13, 20)):
         finish(RIGHT, f"{verdict['verdict']}; the host noticed the freeze")
     conclude(not late, f"{verdict['verdict']}; late and yet on time: segments {late}")
 
