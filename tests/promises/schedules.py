@@ -493,14 +493,15 @@ SCHEDULES = {
         must_not_see=CHANGES,
         options=[*WIDE_STREAM, "--set=spread_ms=0"],
     ),
-    # Each begins 0.15 s before a frame's last bundle leaves, given the head start.
+    # Each begins 0.15 s before a frame's last bundle leaves. That block opens at 3.2 s, and ends
+    # at 4 s.
     "cuts_with_a_short_deadline": Schedule(
         12,
-        _cuts_in_turn([(1.05, end) for end in (2.2, 2.5, 3.8, 2.55, 3.45, 4.5)]),
+        _cuts_in_turn([(1.05, end) for end in (2.2, 2.5, 4.6, 2.55, 4.25, 5.3, 3.45)]),
         must_see=["outcomes absent: cut_off"],
         must_not_see=CHANGES,
         options=[*NO_SLACK, *WIDE_STREAM],
-        hosts=6,
+        hosts=7,
     ),
     # These end before any proof of a cut could come, so the lead has to cover them.
     "short_cuts_with_a_short_deadline": Schedule(
