@@ -7,6 +7,8 @@ import sys
 import threading
 import time
 
+import numpy as np
+
 from cases.harness import lab
 from cases.harness.case import (
     BUG,
@@ -54,17 +56,16 @@ def conclude_all_is_confirmed(out, verdict):
     puts those in doubt itself, with the layers that they had. A doubt about its clock takes layers.
     """
     run = RunDirectory(out)
-    hosts, segments = run.settings.hosts, range(run.settings.segments)
-    sealed = {(n, batch.host): batch.layers for n in segments for batch in run.batches(n)}
+    settings = run.settings
+    sealed = np.zeros((settings.segments, settings.phones), int)
+    for segment, layers in enumerate(sealed):
+        for batch in run.batches(segment):
+            layers[settings.phones_of(batch.host)] = batch.layers
     if silent_hosts(verdict):
         finish(BUG, summary(verdict))
-    decoded = min(sum(sealed[n, host].any() for n in segments) for host in range(hosts))
-    need(decoded > len(segments) / 2, f"few decodes were in time: {summary(verdict)}")
-    taken = sum(
-        row.layer < sealed[row.segment, row.phone % hosts][row.phone // hosts]
-        for row in rows(out)
-        if row.cause == "in_doubt"
-    )
+    need(np.median(sealed, axis=0).all(), f"few decodes were in time: {summary(verdict)}")
+    doubted = (row for row in rows(out) if row.cause == "in_doubt")
+    taken = sum(row.layer < sealed[row.segment, row.phone] for row in doubted)
     conclude(not taken, f"{taken} outcomes lost their layers to a doubt; {summary(verdict)}")
 
 
