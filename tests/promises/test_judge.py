@@ -493,3 +493,19 @@ def test_a_log_of_faults_survives_its_file(tmp_path: Path) -> None:
     ]
     write_faults(tmp_path / "faults.csv", faults)
     assert read_faults(tmp_path / "faults.csv") == faults
+
+
+def test_a_zones_own_tower_feeds_it_only_while_its_plans_last() -> None:
+    outside = "host-2", "tower-2", "store-2", "store-3", "collector-2", "collector-3"
+    zone = on(("host-1", "tower-1", "store-1", "collector-1"), Kind.CUT, 2.3, 20.3, *outside)
+    assert broken_by(6, outcomes(SEATS, *CUT_OFF), *zone) == {Rule.ABSENCE}
+    assert not broken_by(12, outcomes(SEATS, *CUT_OFF), *zone)
+    assert broken_by(12, outcomes(SEATS, *UNFED), *zone)
+
+
+def test_a_feed_that_is_still_dry_after_a_cut_leaves_its_last_block_in_doubt() -> None:
+    times = timeline(
+        *on("host-1", Kind.CUT, 0.3, 16, "tower", "host"), *on("host-1", Kind.CUT, 3.3, 10.6)
+    )
+    allowed = Allowances(times, Links(times, {}), [], fed_hosts=lambda _: {1})
+    assert [s for s in range(6, 15) if allowed.excuses(s)[0] & Excuse.IN_DOUBT] == [10, 11]

@@ -433,10 +433,11 @@ class Allowances:
         near = (span for span in starved if overlap(widened(span, MENDING_S), passage))
         if any(overlap(span, cut) for span in near for cut in cuts):
             return True
-        # The feed was dry before the cut began.
+        # The feed was dry before the cut began, or after it while the cut alone explains the loss.
         dry = links.unfed[host] + links.towers_silent
-        befores = [(passage[0], start - STAGGER_S) for start, _ in cuts]
-        if any(a < b and overlap(span, (a, b)) for span in dry for a, b in befores):
+        beside = [(passage[0], start - STAGGER_S) for start, _ in cuts]
+        beside += [(end + STAGGER_S, passage[1]) for _, end in cuts if segment < self._resumed(end)]
+        if any(a < b and overlap(span, (a, b)) for span in dry for a, b in beside):
             return True
         # A rack's only witnesses had the slots late.
         in_rack = any(not any(overlap(cut, span) for span in links.alone[host]) for cut in cuts)

@@ -6,6 +6,7 @@ So the rules ask what the faults did together, and never which node a row names.
 
 import itertools
 from collections import defaultdict
+from collections.abc import Iterator
 
 import numpy as np
 from numpy.typing import NDArray
@@ -67,9 +68,13 @@ class Links:
         # Nothing that a tower sends reaches any other node.
         self.towers_silent: list[Span] = []
         faults = [fault for fault in timeline.faults if fault.kind in CUTS or _stops(fault)]
-        edges = sorted({edge for fault in faults for edge in (fault.start, fault.end)})
-        for start, end in itertools.pairwise(edges):
-            self._note((start, end), [f for f in faults if f.start <= start < f.end])
+        spans = [fault.span for fault in faults]
+        # The newest plan may still have been in the making.
+        self._maybe_planless = self._stranded(faults, timeline.settings.plan_ahead - 1)
+        self._surely_planless = self._stranded(faults, timeline.settings.plan_ahead)
+        spans += (span for _, span in self._maybe_planless + self._surely_planless)
+        for span, lasting in _stretches(spans, faults):
+            self._note(span, lasting)
 
     def surely_vouched(self, span: Span) -> bool:
         """Whether no fault came near some tower, a collector, or the link between them."""
@@ -185,9 +190,26 @@ class Links:
                 passes[np.ix_(far, near)] = False
         return passes | ~self._apart
 
-    def _reached(self, links: Pairs) -> Mask:
-        """The hosts that they lead to from the towers, through other hosts."""
-        reached, newest = np.zeros_like(self._hosts), self._towers
+    def _stranded(self, faults: list[Fault], segments: int) -> list[tuple[str, Span]]:
+        """When one tower, and not the other, has been cut from the store for so many segments."""
+        spans: dict[str, list[Span]] = defaultdict(list)
+        for span, lasting in _stretches([fault.span for fault in faults], faults):
+            passes = self._passes(lasting)
+            members = (passes & passes.T)[self._towers][:, self._named("store")].sum(axis=1)
+            if (members < 2).sum() == 1:
+                _extend(spans[TOWERS[members.argmin()]], span)
+        planned_s = self._timeline.air_time(segments)
+        later = ((tower, (a + planned_s, b)) for tower, own in spans.items() for a, b in own)
+        return [(tower, span) for tower, span in later if span[0] < span[1]]
+
+    def _towers_but(self, planless: list[tuple[str, Span]], at: float, running: Mask) -> Mask:
+        """With no other that runs, the cell is off air, which is judged apart."""
+        rest = self._towers & ~self._named(*(tower for tower, (a, b) in planless if a <= at < b))
+        return rest if (rest & running).any() else self._towers
+
+    def _reached(self, links: Pairs, towers: Mask) -> Mask:
+        """The hosts that they lead to from those towers, through other hosts."""
+        reached, newest = np.zeros_like(self._hosts), towers
         while newest.any():
             newest = links[newest].any(axis=0) & self._hosts & ~reached
             reached |= newest
@@ -200,20 +222,22 @@ class Links:
         # A host's own pause or death is judged apart, so only the sender has to run.
         sends = passes & running[:, None]
         links = sends & passes.T & ~np.eye(len(running), dtype=bool)
-        fed = self._reached(links)
+        sources = self._towers_but(self._maybe_planless, span[0], running)
+        senders = self._towers_but(self._surely_planless, span[0], running)
+        fed = self._reached(links, sources)
         hears_a_collector = (links & self._apart)[self._collectors].any(axis=0)
         off_the_towers = self._collectors & self._apart[self._towers].all(axis=0)
         speaks_for_them = fed & (links & self._apart)[off_the_towers].any(axis=0)
         witnesses = (hears_a_collector & self._towers | speaks_for_them) & running
         some_fed = (fed & running).any()
-        in_reach = self._collectors & (links[self._towers | fed].any(axis=0) | ~some_fed)
+        in_reach = self._collectors & (links[sources | fed].any(axis=0) | ~some_fed)
         unheard = ~fed & ~(links & self._apart)[in_reach].any(axis=0)
         isolated = unheard & witnesses.any()
         alone = isolated & ~hears_a_collector & ~links[self._hosts].any(axis=0)
         feed_failed = not some_fed and (self._hosts & running & ~alone).any()
         for of_hosts, hosts in (
             (self.unfed, ~fed),
-            (self.unreachable, ~self._reached(sends)),
+            (self.unreachable, ~self._reached(sends, senders)),
             (self.unheard, unheard),
             (self.isolated, isolated),
             (self.passed_by, isolated & some_fed),
@@ -232,6 +256,12 @@ class Links:
 
 def _stops(fault: Fault) -> bool:
     return fault.kind in KILLS | {Kind.PAUSE} and not fault.spares_the_node
+
+
+def _stretches(spans: list[Span], faults: list[Fault]) -> Iterator[tuple[Span, list[Fault]]]:
+    """From each edge of a span to the next, with the faults that hold meanwhile."""
+    for start, end in itertools.pairwise(sorted({edge for span in spans for edge in span})):
+        yield (start, end), [fault for fault in faults if fault.start <= start < fault.end]
 
 
 def _extend(spans: list[Span], span: Span) -> None:
