@@ -80,7 +80,7 @@ In case M900 the verdict came 6.4 s after the last deadline.
 
 ## What is left
 
-- A host that is replaced without notice, and before any proof, leaves unreported outcomes as before.
-- A process that leaves no record can hide between a goodbye and a start that are under about 8 s apart.
-- With `node --once`, a host that hangs or crashes for good is `gone`.
+- A host that is replaced without notice, and before any proof, leaves unreported outcomes as before: [S227](bugs/S227-replaced-before-any-proof.md).
+- A process that leaves no record can hide between a goodbye and a start that are under about 8 s apart: [S228](bugs/S228-process-between-goodbye-and-start.md).
+- With `node --once`, a host that hangs for good is `gone`: [S226](bugs/S226-unsupervised-hang-is-gone.md).
 - The collectors keep a run with lost hosts until those are written off, since a disk may yet return.

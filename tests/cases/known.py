@@ -11,6 +11,11 @@ OPEN = {
     "M119",
     "O62",
     "P9",
+    "S226",
+    "S227",
+    "S228",
+    "S229",
+    "S230",
 }
 
 # Bugs that were found twice: the later ID, and the first.

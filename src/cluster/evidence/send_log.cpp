@@ -14,13 +14,19 @@ constexpr Duration kLastRoll = std::chrono::milliseconds(5500);
 }  // namespace
 
 SendLog::SendLog(const FeedSchedule& schedule, Instant now, std::uint32_t first_segment)
-    : schedule_(schedule), unrecorded_(first_segment), unpassed_(first_segment), awake_(now) {
+    : schedule_(schedule),
+      started_(now),
+      unrecorded_(first_segment),
+      unpassed_(first_segment),
+      awake_(now) {
   answers_.fill({.since = now, .last_while_awake = now});
 }
 
 void SendLog::sent(Range slots, Duration at_most, Instant now) {
   const std::uint32_t segment = schedule_.segment_of(slots.begin);
-  departures_.try_emplace(segment, Departure{now, now}).first->second.last = now;
+  const Instant due = now - (at_most - schedule_.send_time(schedule_.first_slot_of(segment)));
+  const Departure first{now, now, started_ > due + kSilence};
+  departures_.try_emplace(segment, first).first->second.last = now;
   sent_.add(slots);
   if (!schedule_.is_in_good_time(slots.begin, at_most)) late_.add(slots);
   unconfirmed_.push_back({slots, now});
@@ -89,7 +95,9 @@ std::optional<SendRecord> SendLog::take_record(SlotNumber next_slot) {
     const Instant needed = std::max(left.last + kShortestCut, woke_at_ + 2 * kBeat);
     if (answers_[i].last < needed) return std::nullopt;
     record.storing |= 1U << i;
-    if (*answers_[i].since <= left.first + kSilence) record.collectors |= 1U << i;
+    if (!left.began_unwatched && *answers_[i].since <= left.first + kSilence) {
+      record.collectors |= 1U << i;
+    }
   }
   const auto in_block = [&](const RangeSet& slots) {
     RangeSet places;

@@ -61,6 +61,8 @@ class SendLog {
   struct Departure {
     Instant first;
     Instant last;
+    // It was on its way before this log began, so the collectors may have been dead then.
+    bool began_unwatched = false;
   };
 
   // A collector's answers.
@@ -83,6 +85,7 @@ class SendLog {
   void note_answers(const AnswerTimes& answers, Instant now);
 
   const FeedSchedule& schedule_;
+  Instant started_;
   // The first segment that has no record, and the first that is not wholly sent or given up.
   std::uint32_t unrecorded_;
   std::uint32_t unpassed_;

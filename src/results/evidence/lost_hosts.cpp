@@ -57,6 +57,14 @@ bool was_latest(IncarnationId id, std::uint64_t segment, std::span<const Incarna
          });
 }
 
+// Whether a process on the same disk had taken its place by that segment.
+bool was_succeeded(IncarnationId id, std::uint64_t segment, std::span<const Incarnation> records) {
+  return std::ranges::any_of(records, [&](const Incarnation& other) {
+    return is_start(other) && other.previous && other.previous->id == id &&
+           other.first_segment <= segment;
+  });
+}
+
 class Inquest {
  public:
   Inquest(const RunSettings& settings, const Holdings& holdings,
@@ -142,6 +150,7 @@ class Inquest {
     }
     if (next < silence.segments.begin || next >= silence.segments.end) return;
     if (end.death == Death::kKilled && !was_latest(end.id, next, own)) return;
+    if (was_succeeded(end.id, next, own)) return;
 
     if (silence.death == Death::kKilled || end.death == Death::kFailed) silence.death = end.death;
     silence.lost_from = std::max(next, silence.lost_from.value_or(0));

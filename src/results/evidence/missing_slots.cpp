@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 // the collectors until 0.5 s before its block opens.
 constexpr Duration kTurnToWitness = 1250ms;
 
+constexpr CollectorSet kAllCollectors = 0b111;
+
 bool is_alone(const Batch& batch) {
   return batch.excuse != Excuse::kNone && batch.excuse != Excuse::kCutWithRelays;
 }
@@ -131,12 +133,19 @@ class Witnesses {
     return batch.excuse == Excuse::kCutWithRelays ? unwitnessed_of(batch).empty() : is_alone(batch);
   }
 
+  // That looks just like a failed feed beside a tower that has lost the collectors.
+  bool may_share_a_zone_with_all_collectors(const Batch& batch) const {
+    return !towers_.believes_lone_collectors && towers_.collectors == 0 &&
+           batch.collectors_heard == kAllCollectors && unwitnessed_of(batch).empty();
+  }
+
   Doubt doubt_without_a_claim(const Batch& batch) const {
     if (is_off_air()) return Doubt::kNone;
     if (batch.excuse == Excuse::kCutWithRelays) {
       const RangeSet& slots = batch.missing_slots.empty() ? unwitnessed_ : batch.missing_slots;
       if (slots.shared_with(lacked_outside_).empty()) return Doubt::kRackOrUplink;
     }
+    if (may_share_a_zone_with_all_collectors(batch)) return Doubt::kCollectorsApart;
     const bool on_offer = none_listened_ || batch.missing_slots.shared_with(unheard_).empty();
     return batch.partly_away && on_offer ? Doubt::kPartlyAway : Doubt::kNone;
   }

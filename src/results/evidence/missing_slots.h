@@ -40,6 +40,8 @@ struct TowersWord {
   // The hosts whose batches name no collector that they heard.
   std::set<std::uint32_t> deaf_hosts;
   Sightings sightings;
+  // Rule 7 below came after format 4, whose runs keep their verdicts.
+  bool believes_lone_collectors = false;
 
   void add(const SendRecord& record);
   void add(const Batch& batch);
@@ -75,6 +77,8 @@ struct WhileDown {
 //    Other kFeed becomes kOffAir unless each of those slots was sent in good time or is witnessed,
 //    or every slot of a block that was only late.
 //    So does kMissed if no host got some slot, and no tower vouches for it.
+// 7. Misses of witnessed slots are kInDoubt on a host that heard all three collectors, if no tower
+//    and no host with the block heard any.
 WhileDown attribute_missing_slots(std::span<Batch> batches, const TowersWord& towers,
                                   std::uint32_t budget);
 

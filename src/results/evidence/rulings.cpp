@@ -46,6 +46,7 @@ SegmentOutcomes Rulings::on(std::uint32_t segment, SegmentClaims claims,
   } else if (earlier.contains(3)) {
     while_down.outcome = apply_excuse_rule(claims.batches, claims.towers, budget);
   } else {
+    claims.towers.believes_lone_collectors = claims.formats.contains(kOldestFormatOfTodaysRule);
     while_down = absences_.weigh(segment, claims.batches, [&](std::uint32_t other) {
       return other == segment ? claims.towers : consult(other).towers;
     });

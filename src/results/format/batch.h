@@ -167,6 +167,7 @@ enum class Doubt : std::uint8_t {
   kClock,
   // The host was lost with its reports, and nothing shows that it was gone by then.
   kLostHost,
+  kCollectorsApart,  // It heard all the collectors, and no tower heard any.
 };
 
 // One host's outcomes for one segment.

@@ -75,10 +75,14 @@ void add_untried(const RunSettings& settings, Verdict& verdict) {
             : "A fault strikes only while the run lasts, and `run` can reach its node.");
   }
 
-  const std::size_t unfinished = verdict.log.unfinished_faults;
+  const std::size_t unfinished =
+      verdict.knows_restarts ? verdict.log.unfinished_faults : scenario.faults.size() - faults;
   tell_of(unfinished, unfinished_events(scenario, verdict), "not seen through", verdict);
   if (unfinished > 0) {
-    verdict.notes.emplace_back("A fault may end early once `run` has lost touch with its node.");
+    verdict.notes.emplace_back(
+        verdict.knows_restarts
+            ? "A fault may end early once `run` has lost touch with its node."
+            : "Only the log in the directory of `run` says whether the faults struck.");
   }
 }
 

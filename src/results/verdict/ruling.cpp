@@ -131,6 +131,8 @@ std::string_view lacking_witness(Doubt doubt) {
       return "neither the operator nor a tower confirmed the host's clock after the decodes";
     case Doubt::kLostHost:
       return "the host was lost with its last reports, and may still have been there";
+    case Doubt::kCollectorsApart:
+      return "the host may have been cut off together with all three collectors";
     case Doubt::kNone:
       break;
   }

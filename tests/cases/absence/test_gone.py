@@ -1,6 +1,7 @@
-"""Hosts that do not come back, under their supervisors."""
+"""Hosts that do not come back."""
 
 import os
+import resource
 import shutil
 import signal
 import time
@@ -9,6 +10,7 @@ from cases.harness.case import conclude
 from cases.harness.cluster import small_cluster
 from cases.harness.processes import children
 from cases.harness.runs import STAND
+from cases.harness.schedule import rehearse
 from cases.marks import fault_case
 
 
@@ -50,3 +52,57 @@ def test_a_host_that_crashes_for_good_or_hangs_is_not_gone():
     found = verdict["absences"].get("gone"), verdict["unreported_hosts"]
     failed = verdict["causes"].get("failed", 0)
     conclude(found == (None, ["host-3"]) and failed > 1000, f"{found}, and {failed} failed")
+
+
+def fate_without_a_supervisor(number):
+    """The outcomes that are gone, and failed, after that signal to a host's own process."""
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    cluster = small_cluster(2, STAND, supervised=False).start().serving()
+    run = cluster.run("run", "--segments=12", "--wait=8").on_air()
+    run.at(1.5)
+    os.kill(cluster.nodes["host-2"].pid, number)
+    verdict = run.result()
+    return verdict["absences"].get("gone", 0), verdict["causes"].get("failed", 0)
+
+
+@fault_case("S220")
+def test_nor_is_one_that_crashes_without_a_supervisor():
+    """Under `node --once`, a host aborts, and nothing starts it again."""
+    gone, failed = fate_without_a_supervisor(signal.SIGABRT)
+    conclude(not gone and failed > 0, f"{gone} gone, and {failed} failed")
+
+
+@fault_case("S226")
+def test_nor_one_that_hangs_without_a_supervisor():
+    """Under `node --once`, a host stands still for good on a machine that runs on."""
+    gone, _ = fate_without_a_supervisor(signal.SIGSTOP)
+    conclude(not gone, f"{gone} gone")
+
+
+@fault_case("S227")
+def test_a_host_that_is_replaced_before_any_proof_leaves_nothing_unreported():
+    """It vanishes without notice, and a successor starts on an empty disk 1 s later."""
+    cluster = small_cluster(2, STAND).start().serving()
+    run = cluster.run("run", "--segments=6", "--wait=8").on_air()
+    run.at(1.5)
+    cluster.kill("host-2")
+    run.at(2.5)
+    cluster.start("host-2", data=cluster.data("successor"))
+    verdict = run.result()
+    conclude(not verdict["unreported"], f"{verdict['unreported']} outcomes are unreported")
+
+
+@fault_case("S228", cores=3)
+def test_a_goodbye_and_a_start_hide_no_process_between_them():
+    """After a goodbye, a successor looks in vain for its feed for 4 s, and is itself replaced.
+    All slots of segment 6 left meanwhile.
+    """
+    host = ["host-2"]
+    faults = [
+        (host, "notice", 2.5, 2.8),
+        (host, "cut", 2.7, 6.9, "tower", "host"),
+        (host, "wipe", 6.8, 7.0),
+    ]
+    _, rows = rehearse(faults, hosts=2, segments=10)
+    gone = sorted({row.segment for row in rows if row.absent == "gone"})
+    conclude(6 not in gone, f"gone from segments {gone}")

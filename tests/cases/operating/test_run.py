@@ -384,6 +384,33 @@ def test_a_refused_run_lifts_no_fault_of_a_live_one():
     conclude(waiting.goes_on_air(), f"once the first operator had gone: {waiting.said}")
 
 
+def conclude_that_a_refusal_wakes_nobody(struck):
+    """A run has paused that node, and its operator dies. Another finds two members dead."""
+    cluster = Cluster(2, FOUR_PHONES).start().serving()
+    first = cluster.run("first", "--segments=600", faults((0.5, "pause", struck, 600))).on_air()
+    nodes = json.loads((first.out / "nodes.json").read_text())
+    status = next(Path(f"/proc/{node['pid']}/status") for node in nodes if node["name"] == struck)
+    need(wait_for(lambda: "(stopped)" in status.read_text(), 10), f"no fault struck: {first.said}")
+    first.kill()
+    cluster.kill("store-1", "store-2")
+    second = cluster.run("second", "--wait=4")
+    need(second.refused() and "the store" in second.verdict, f"no refusal: {second.verdict}")
+    is_paused = "(stopped)" in status.read_text()
+    conclude(is_paused, f"{struck} is {'still paused' if is_paused else 'awake'}")
+
+
+@fault_case("S221")
+def test_nor_does_one_that_finds_no_store_lift_those_of_a_dead_operator():
+    """The fault is a tower's."""
+    conclude_that_a_refusal_wakes_nobody("tower-2")
+
+
+@fault_case("S230")
+def test_not_even_on_a_node_that_it_had_to_try():
+    """The fault is the third member's."""
+    conclude_that_a_refusal_wakes_nobody("store-3")
+
+
 @fault_case("M521")
 def test_a_fault_that_outlives_its_operator_is_not_vouched_for():
     """The operator dies after one fault, and during another, which any run could then lift."""

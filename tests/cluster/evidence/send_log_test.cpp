@@ -93,6 +93,15 @@ TEST_F(SendLogTest, ARecordNamesTheCollectorsThatKeptAnsweringAllAlongItsBlocksW
   EXPECT_EQ(all.at(4).storing, 0b011);
 }
 
+TEST_F(SendLogTest, ButNoneForABlockThatWasOnItsWayBeforeTheTowerStarted) {
+  answering = 3;
+  next = 8;
+  pass(4s);
+  EXPECT_EQ(collectors.at(0), 0);
+  EXPECT_EQ(all.at(0).storing, 0b111);
+  EXPECT_EQ(collectors.at(1), 0b111);
+}
+
 TEST_F(SendLogTest, ATowersOwnPauseIsNoBreakInTheirAnswers) {
   answering = 1;
   pass(500ms);

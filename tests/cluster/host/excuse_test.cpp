@@ -287,6 +287,22 @@ TEST_F(Excuses, NorIsItASureMissWhenHostsAreAlsoAwayByThemselves) {
   }
 }
 
+TEST_F(Excuses, NorWhenTheZoneHoldsAllThreeCollectors) {
+  for (int trial = 0; trial < 100; ++trial) {
+    draw_run();
+    Breakdown zone = zone_fault();
+    zone.struck = (zone.struck & kAll) | 7U << kFirstCollectorBit;
+    const History history(scenario, hosts, {zone});
+    misses += history.lacking.size();
+    for (const auto& [place, outcome] : history.outcomes) {
+      ASSERT_FALSE(is_sure_miss(outcome))
+          << "segment " << place.second << ": " << history.describe();
+    }
+    ASSERT_EQ(history.counted, history.lacking) << history.describe();
+  }
+  EXPECT_GT(misses, 100);
+}
+
 TEST_F(Excuses, AZonesCutExcusesNoMissOfAHostOutsideIt) {
   for (int trial = 0; trial < 1000; ++trial) {
     draw_run();

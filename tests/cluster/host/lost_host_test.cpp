@@ -249,6 +249,14 @@ TEST_F(Losses, ByAHostsOwnFaultAreFailures) {
   }
 }
 
+TEST_F(Losses, AreNoFailuresOnceTheHostHasRecoveredFromItsCrash) {
+  scenario = {.segments = 20, .budget = 20};
+  hosts = 3;
+  const History history =
+      history_of({{kHostLives | kNoCrash, 1, -1500ms, 200ms}, {kMachineStays, 1, 500ms, kForGood}});
+  EXPECT_TRUE(is_gone(history.outcomes.at({0, 10})));
+}
+
 TEST_F(Losses, ThatReportsAfterTheVerdictDisproveHidNoMiss) {
   for (int trial = 0; trial < 150; ++trial) {
     draw_long_run();

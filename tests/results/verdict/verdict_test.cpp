@@ -86,6 +86,18 @@ TEST_F(VerdictTest, TheHeadlineSaysWhenAFaultMayHaveEndedEarly) {
   EXPECT_EQ(json()["headline"], "kept, but 2 faults were not seen through");
 }
 
+TEST_F(VerdictTest, NorDoesItVouchForFaultsWithoutTheOperatorsLog) {
+  RunSettings settings = two_hosts(8, 5);
+  for (const double at_s : {1, 60}) {
+    settings.scenario.faults.push_back(
+        {FaultKind::kPause, "host-1", at_s, 1});
+  }
+  begin(settings);
+  std::filesystem::remove(run->directory().path() / "log.json");
+  EXPECT_EQ(json()["headline"],
+            "kept, but 1 fault was not tried, and 1 fault was not seen through");
+}
+
 TEST_F(VerdictTest, ALayerThatWasNeverSentIsNotBlamedOnLoss) {
   begin(two_hosts(8, 5));
   std::filesystem::remove(run->directory().path() / "plans.db");

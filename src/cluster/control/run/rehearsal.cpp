@@ -85,6 +85,10 @@ class Rehearsal {
     if (!await(has_news_of_a_tower, BootClock::now() + options_.patience)) refuse_unready(nodes());
     // The other run's faults may be all that is in the way. They stay until the rest have passed.
     pass_trial();
+    supervisors_->lift_faults(RoleKind::kStore);
+    ask_store([&](StoreClient& store) {
+      store.newer_run(std::numeric_limits<std::uint64_t>::max(), options_.patience);
+    });
     supervisors_->lift_faults();
     const std::uint64_t known_serial = serial_at_towers();
     const std::optional<RunId> replaced = pass_trial();
@@ -100,9 +104,6 @@ class Rehearsal {
   // The highest that a tower holds. Towers ignore a run that is not above it, and a store that was
   // restored or wiped does not know it.
   std::uint64_t serial_at_towers() {
-    ask_store([&](StoreClient& store) {
-      store.newer_run(std::numeric_limits<std::uint64_t>::max(), options_.patience);
-    });
     const auto in_reach = [this](std::uint32_t towers) {
       refuse_obstacles();
       return towers <= std::ranges::count_if(monitor_.nodes(), [](const NodeState& state) {

@@ -125,7 +125,22 @@ ExitStatus supervise_node(NodeRequest request) {
   return status;
 }
 
-SupervisorLinks::SupervisorLinks(Network& network, const Layout& layout) {
+ExitStatus report_death(const NodeRequest& request) {
+  const ClusterDirectory cluster = ClusterDirectory::open(request.cluster);
+  if (node_named(cluster, request.name).role != RoleKind::kHost) {
+    throw BadInput("--report-death is only for a host");
+  }
+  Loop loop;
+  Network network(loop, cluster.keys_of(request.name));
+  const RegistryFollower follower(loop, network, cluster.layout(), nullptr);
+  HostWard ward(network, cluster.layout(), request.data_directory);
+  ward.note_death();
+  if (ward.is_telling()) loop.run_until([&] { return !ward.is_telling(); }, kLinkTimeout);
+  if (ward.is_telling()) throw MachineFailure("not every collector has heard of the host's death");
+  return ExitStatus::kSuccess;
+}
+
+SupervisorLinks::SupervisorLinks(Network& network, const Layout& layout) : layout_(layout) {
   for (const Node& node : layout.nodes) {
     std::unique_ptr<Link>& link = links_[node.name()];
     link = network.dial(node, kService,
@@ -138,7 +153,13 @@ SupervisorLinks::SupervisorLinks(Network& network, const Layout& layout) {
   }
 }
 
-void SupervisorLinks::lift_faults() { claim(kNoSerial); }
+void SupervisorLinks::lift_faults(std::optional<RoleKind> only) {
+  spared_.clear();
+  for (const Node& node : layout_.nodes) {
+    if (only && node.role != *only) spared_.insert(node.name());
+  }
+  claim(kNoSerial);
+}
 
 bool SupervisorLinks::is_held(const Node& node) const {
   return serial_ == kNoSerial && held_.contains(node.name());
@@ -150,7 +171,7 @@ void SupervisorLinks::claim(std::uint64_t serial) {
 }
 
 void SupervisorLinks::greet(Link& link) const {
-  if (!serial_) return;
+  if (!serial_ || spared_.contains(link.peer())) return;
   wire::FaultOrder greeting;
   greeting.set_serial(*serial_);
   link.send(greeting.SerializeAsString());

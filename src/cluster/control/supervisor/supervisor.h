@@ -17,9 +17,14 @@ namespace layercast::inline control {
 // Makes this process the node's supervisor, until SIGTERM or SIGINT.
 ExitStatus supervise_node(NodeRequest request);
 
+// Does what a host's supervisor would have done at its end, in a few seconds at most. Throws
+// MachineFailure if a collector was left untold.
+ExitStatus report_death(const NodeRequest& request);
+
 // The operator's links to all supervisors.
 class SupervisorLinks {
  public:
+  // Keeps a reference to the layout.
   SupervisorLinks(Network& network, const Layout& layout);
   SupervisorLinks(const SupervisorLinks&) = delete;
   SupervisorLinks& operator=(const SupervisorLinks&) = delete;
@@ -28,7 +33,7 @@ class SupervisorLinks {
   bool is_struck(const Node& node) const { return !serial_ && struck_.contains(node.name()); }
   bool has_met_faults() const { return !struck_.empty() || !held_.empty(); }
   // From now on each that is reached lifts the faults of a run whose operator has gone.
-  void lift_faults();
+  void lift_faults(std::optional<RoleKind> only = {});
   // Whether the node's supervisor answered that by keeping its fault.
   bool is_held(const Node& node) const;
   // From now on they take faults for the run with this serial, and for no earlier one.
@@ -42,7 +47,9 @@ class SupervisorLinks {
  private:
   void greet(Link& link) const;
 
+  const Layout& layout_;
   std::optional<std::uint64_t> serial_;
+  std::set<std::string> spared_;  // These are not greeted yet.
   std::set<std::string> struck_;
   std::set<std::string> held_;
   std::map<std::string, std::unique_ptr<Link>> links_;

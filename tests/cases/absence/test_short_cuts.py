@@ -1,0 +1,21 @@
+"""Cuts that are too short to show whether the feed works."""
+
+from cases.harness.case import conclude
+from cases.harness.schedule import rehearse
+from cases.marks import fault_case
+
+
+@fault_case("S229", cores=3)
+def test_a_short_cut_after_a_failed_feed_leaves_its_last_block_in_no_doubt():
+    """The feed fails for 3 s, and is whole again during a cut of 4.8 s. After that, the
+    collectors are in reach a moment before the towers.
+    """
+    host = ["host-2"]
+    faults = [
+        (host, "cut", 0.3, 4.0, "tower", "host"),
+        (host, "cut", 3.3, 8.1),
+        (host, "cut", 8.0, 8.8, "tower", "host"),
+    ]
+    _, rows = rehearse(faults, hosts=2, segments=11)
+    doubted = sorted({row.segment for row in rows if row.cause == "in_doubt"})
+    conclude(max(doubted, default=0) < 6, f"in doubt in segments {doubted}")
