@@ -77,6 +77,7 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [Zones](zones.md) | Why a collector that is cut off too is no witness |
 | [Operating 0.5.0](operating.md) | What an operator met, with figures for many hosts and a long run |
 | [Lost hosts](lost-hosts.md) | How others prove that a host is gone |
+| [A match on cheap machines](cheap-machines.md) | One trial in three sizes, and a recount that needs no rule of absence |
 | [Records of deletion](records-of-deletion.md) | How the store tells a deleted record from one that it never had |
 | [Whole runs](whole-runs.md) | When the collectors may erase a run |
 | [Salvage](salvage.md) | Saving what a damaged store still has |

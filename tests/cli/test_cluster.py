@@ -230,31 +230,3 @@ def test_every_kind_of_node_is_replaced_elsewhere_during_a_run(pool: Pool) -> No
     for number in (1, 2):
         pool.start(f"store-{number}", f"--address={pool.address(number)}")
     assert len(pool.layercast.json("report", "--cluster", pool.path, "--list")["runs"]) == 1
-
-
-@pytest.mark.needs(cores=3, faults=True)
-def test_a_match_on_cheap_machines_needs_no_step_by_hand(layercast: Program, pool: Pool) -> None:
-    pool.open(hosts=20)
-    for number in {*range(1, 21)} - {1, 12}:
-        pool.start(f"host-{number}")
-    # In so short a run, the segments in doubt around one loss can be 1% of all outcomes.
-    options = ("--segments=28", "--set=promise=0.95", "--set=spread_ms=750")
-    with pool.on_air("match", *options) as run:
-        pool.kill("host-2")
-        for name in ("host-13", "host-20"):
-            pool.nodes[name].terminate()
-            pool.nodes.pop(name).wait()
-        pool.await_status(lambda status: status["run"]["segment"] >= 4)
-        pool.start("host-20", f"--address={pool.address(1)}")
-        pool.await_status(lambda status: status["run"]["segment"] >= 14)
-        pool.kill("tower-1")
-        pool.start("tower-1", f"--address={pool.address(2)}")
-        verdict = json.loads(run.communicate()[0])
-    struck = ["host-2", "host-13", "host-20"]
-    assert verdict["verdict"] == "kept", verdict["reasons"]
-    assert (verdict["hosts_left_out"], verdict["hosts_gone"]) == (["host-1", "host-12"], struck)
-
-    layercast("simulate", pool.scenario, "--out", pool.home / "simulated", *options)
-    rows = csv.DictReader(io.StringIO(layercast("export", pool.home / "match", "--hosts").stdout))
-    for row, simulated in zip(rows, layercast.export(pool.home / "simulated"), strict=True):
-        assert row.pop("host") in struck or row == simulated

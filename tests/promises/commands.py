@@ -14,6 +14,8 @@ from promises.judge.findings import Findings
 from promises.judge.judgement import DEFAULT_SLACK_S, Case, judge
 from promises.lab.conditions import Conditions
 from promises.lab.trial import Trial, conduct, enter_namespaces
+from promises.match.play import play
+from promises.match.sizes import SIZES
 from promises.planted.bugs import BUGS, show_caught
 from promises.random_faults import Dice
 from promises.record.recorder import record
@@ -50,6 +52,12 @@ def _trial(arguments: argparse.Namespace) -> int:
     with tempfile.TemporaryDirectory() as scratch:
         trial = SCHEDULES[arguments.schedule].trial(Path(scratch))
         return _present(conduct(trial, arguments.program, arguments.out), arguments)
+
+
+def _match(arguments: argparse.Namespace) -> int:
+    enter_namespaces()
+    findings = play(SIZES[arguments.size], arguments.failing_feed, arguments.program, arguments.out)
+    return _present(findings, arguments)
 
 
 def _calm(arguments: argparse.Namespace) -> int:
@@ -143,6 +151,13 @@ def main() -> int:
     command = commands.add_parser("trial", parents=[judging, working], help="run a test's schedule")
     command.add_argument("schedule", choices=SCHEDULES)
     command.set_defaults(action=_trial)
+
+    command = commands.add_parser(
+        "match", parents=[judging, working], help="run a whole match on cheap machines"
+    )
+    command.add_argument("size", choices=SIZES)
+    command.add_argument("--failing-feed", action="store_true", help="which must break it")
+    command.set_defaults(action=_match)
 
     command = commands.add_parser("calm", parents=rehearsing, help="run a scenario without faults")
     command.set_defaults(action=_calm)

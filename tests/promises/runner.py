@@ -1,4 +1,4 @@
-"""Runs a named schedule in a process and namespaces of its own."""
+"""Runs a named schedule, or a match, in a process and namespaces of its own."""
 
 import json
 import os
@@ -33,16 +33,20 @@ class Result:
 
 
 def run(job: Job) -> Result:
+    return check(["trial", job.schedule], job.program, job.home)
+
+
+def check(command: list[str], program: Path, home: Path) -> Result:
     limit = ["timeout", "--signal=KILL", str(LIMIT_S)]
-    options = [f"--program={job.program}", f"--out={job.home}"]
+    options = [f"--program={program}", f"--out={home}"]
     trial = subprocess.run(
-        [*limit, sys.executable, str(CHECK), "trial", job.schedule, *options],
+        [*limit, sys.executable, str(CHECK), *command, *options],
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
         # Linux shares the CPU between sessions first, so no trial starves another's receivers.
         start_new_session=True,
     )
-    findings = job.home / "findings.json"
-    output = f"{trial.stdout}The run, the history and the logs are in {job.home}."
+    findings = home / "findings.json"
+    output = f"{trial.stdout}The run, the history and the logs are in {home}."
     return Result(output, json.loads(findings.read_text()) if findings.exists() else None)

@@ -78,7 +78,7 @@ class Lab:
         for node in self.cluster.nodes:
             own = home / "nodes" / node.name
             disk = Disk(own, {fault.kind for fault in faults if fault.node == node.name}, shim)
-            command = [str(program), "node", str(self.cluster.path), node.name]
+            command = [str(program), "node", str(self.cluster.path), node.name, "--once"]
             if rival_towers and node.name == "tower-2":
                 command.append("--assume-independent")
             self.nodes[node.name] = LabNode(node, command, disk, own / "log", self._log)

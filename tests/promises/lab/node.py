@@ -1,4 +1,4 @@
-"""One node's process, with no supervisor: the lab alone decides when it runs."""
+"""One node's process. The lab decides when it runs."""
 
 import contextlib
 import os
@@ -61,7 +61,7 @@ class LabNode:
     def __init__(self, node: Node, command: list[str], disk: Disk, output: Path, log: Log) -> None:
         self.node = node
         self.disk = disk
-        self._command = [*Network.inside(node), *command, "--once", "--data", str(disk.data)]
+        self._command = [*Network.inside(node), *command, "--data", str(disk.data)]
         self._output = output
         self._log = log
         self._lock = threading.Lock()

@@ -1,0 +1,36 @@
+# A match on cheap machines
+
+## The problem
+
+[Lost hosts](lost-hosts.md), [dealing](dealing.md) and the [registry](registry.md) were tried together only on loopback, with 20 hosts and no zones. There a lost machine's links
+close at once, where a real one's fall silent. And only the product counted the outcomes.
+
+## Who counts again
+
+| Option | Against |
+|---|---|
+| Add up the export | It has the product's rulings in it, so a false `gone` adds up well. |
+| The judge of the schedules | Its recorder dials fixed addresses, and its lab has no supervisors and no hosts that are left out. |
+| The rule for lost hosts once more, in Python | It would share every mistake of the design. |
+| **The stored batches, and the lab's log of faults** | It cannot place a fault's edges, so it gives two bounds. Both must lie on one side of the promise. |
+
+Only the last was built, with the first beside it. At first it took a host for away only if that covered a block's whole way, from its first slot to its report.
+Each edge was then six segments wide, and the small match could not be decided. A dead host needs only its turn covered, and one that is cut off the way of its last slot.
+
+## Half the speed
+
+The lab has no right to control groups. So half of the hosts are pinned to a third of the hosts' cores, and the dealer sees two machines.
+The crowd is a share of the one that a refused `run` offers.
+
+## Results
+
+Each is one run, on cores of their own of a busy machine.
+
+| Size | Phones | Verdict | After the last deadline | In doubt | Other differences from `simulate` |
+|---|---|---|---|---|---|
+| Small | 15,000 | `kept` | 6.1 s | 2.6% | None |
+| Small, with a failing feed | 18,000 | `broken` | 6.2 s | 3.1% | Only where it failed |
+| Medium | 34,000 | `kept` | 6.8 s | 0.55% | 1,041 of 4,080,000 outcomes `missed`, so the trial failed |
+
+Those misses were 31 groups of at most one cohort each, on slow and fast hosts alike. Six to eleven hosts shared a core, and receivers take turns only within one host.
+That is the likely cause, but it was not proved: the trial did not yet record delays of single cores.
