@@ -66,6 +66,22 @@ A phone's predicted multiply-adds, for layers of 100 and 400 packets. Hashing co
 So the change of grade is a step of about 1.55 in that count, where dense rows would make one of 7. The small crowd stays sturdy for longer, because its slots go to the risk.
 No bitrate in these sweeps was over 0.15% below that of dense rows.
 
+## A grade for each layer
+
+At first a segment had one grade. Just above the smallest budget, the search leaves some promise within 2% of its limit, and the usual law adds 2 to 4%.
+One more packet would mend that, but there it is worth up to 0.4% of the bitrate. So all layers became sturdy, also the largest, whose promise had room.
+
+Each layer of a single plan or a cover now goes back to the usual grade, the dearest first, if the same packets still pass. These are a phone's predicted multiply-adds, at 0.5% above
+the smallest budget. We did not time them.
+
+| Scenario | One grade | A grade for each layer | Still sturdy | Bitrate |
+|---|---|---|---|---|
+| kestrel-arena | 1,881 | 1,399 | None, and layer 1 is dense | -0.06% |
+| tight-cell | 2,358 | 1,761 | Layer 3 | -0.15% |
+| The same with 200-byte packets | 11,720 | 10,202 | Layers 2 and 3 | -0.15% |
+
+It costs one certificate for each sturdy layer. A run that sheds peaks keeps one grade, since its certificate is of the whole run.
+
 ## Phones that share a draw
 
 The law is far too high for a phone that loses next to nothing, and the merged path of two good phones is such a one. By the law alone, a crowd with 5% loss would

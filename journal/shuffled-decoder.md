@@ -81,9 +81,10 @@ and 220,000 in the first round, and 20,000 and 160,000 in the second. Every verd
 - **The mean is 4.8 to 5.0 times as fast, just short of the goal of 5.** Trust the lower figure: 5ec6ec6's Kestrel rose by a quarter between the rounds, perhaps since another crowd gets another plan.
 - Football is 14.3 to 14.7 times as fast, for a goal of 14. Its worst pair is 13.2.
 - The tight cell gains next to nothing, since 0.5.0 already sent lighter XOR rows there. It is also 9% dearer in the second round than in the first, which its dictated packets do not show. We did not find why.
-- The venue has 316 or 317 slots for 5ec6ec6's 298. That comes from the fix of L75, and not from the code.
+- The venue has 316 or 317 slots for 5ec6ec6's 298. That comes from the fix of L75, and not from the code: `fit` raised the example's own `loss` from 0.0856 to 0.0991.
+  At a spread of 750 ms, 5ec6ec6 and d69b66c both need 296 slots for the old file and 315 for the new.
 - Four times the bitrate took 131, 140 and 122, which is 4.9 times as much, for a goal of 5.6. That slope is between 60,000 and 260,000 outcomes.
-- The tight cell took 31.9, 33.4 and 31.7 with 1,400 bytes a packet. With 200 bytes it took 92, 92 and 87, where dictated packets take 58. We did not look at that plan.
+- The tight cell took 31.9, 33.4 and 31.7 with 1,400 bytes a packet. With 200 bytes it took 92, 92 and 87, where dictated packets take 58. Such plans had the [sturdy grade in every layer](planning-by-the-law.md#a-grade-for-each-layer).
 
 There is no cliff. Microseconds for each Mbit decoded, as medians of three, with 30 of the 32 vCPUs busy. Neighbours differ by at most 1.25 times, for a goal of 1.3. In single runs they differed by up to 1.48.
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "core/base/parallel.h"
 #include "core/planner/evaluation/bad_draws.h"
 #include "core/planner/evaluation/crowd.h"
 #include "core/planner/evaluation/phone_sets.h"
@@ -191,13 +192,6 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
   sampling.rarity = std::clamp(worst, kSmallChance, 0.5);
   sampling.sparse = SparseOdds::kBound;
 
-  // A sample that finds the seats more even than usual may have missed the last few.
-  if (worst > mean)
-    failure.unevenness = std::max(failure.unevenness, unevenness_of(scenario, broadcast, group));
-
-  Clump draws = bad_draws(broadcast.slots, layers, group, sampling);
-  draws.fraction = std::min(draws.fraction / mean, 1.0);
-
   // Corruption strikes each phone and segment by itself.
   const double unspoiled = std::max(1 - chance_spoiled(group.loss, layers) / mean, 0.0);
   const auto repeat_under = [&](const LossModel& loss) {
@@ -206,7 +200,16 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
     return Repeat{unspoiled * repeat_of(timeline, broadcast, layers, phone, sampling),
                   memory_over_frame(timeline.frame(), phone)};
   };
-  failure.repeat = repeat_under(group.loss);
+  Clump draws;
+  double unevenness = 0;
+  side_by_side(
+      threads_for(broadcast.slots.size()),
+      [&] { draws = bad_draws(broadcast.slots, layers, group, sampling); },
+      [&] { failure.repeat = repeat_under(group.loss); },
+      [&] { unevenness = worst > mean ? unevenness_of(scenario, broadcast, group) : 0; });
+  draws.fraction = std::min(draws.fraction / mean, 1.0);
+  // A sample that finds the seats more even than usual may have missed the last few.
+  failure.unevenness = std::max(failure.unevenness, unevenness);
   if (failure.blocks_in_trace && scenario.segments > 1) {
     failure.misses = misses_in_run(scenario, broadcast.slots, layers, group, sampling);
     // Each word of that sample has one seat.

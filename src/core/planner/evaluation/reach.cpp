@@ -299,12 +299,14 @@ Reach reach_over(const Broadcast& broadcast, const LossModel& loss, double from,
   }
 
   // Halves the stretch that is most in doubt.
-  const auto point_at = [&](double along) {
-    ++sampling.key;
-    return Point{along, reach_at(broadcast, {&loss, from + along * (to - from)}, top, sampling)};
+  const auto point_at = [&](double along, std::size_t number) {
+    Sampling its = sampling;
+    its.key += number + 1;
+    return Point{along, reach_at(broadcast, {&loss, from + along * (to - from)}, top, its)};
   };
-  std::vector<Point> points;
-  for (const double along : {0.0, 0.5, 1.0}) points.push_back(point_at(along));
+  std::vector<Point> points(3);
+  in_parallel(points.size(), threads_for(broadcast.slots.size()),
+              [&](std::size_t index) { points[index] = point_at(index / 2.0, index); });
   while (true) {
     mean = {};
     for (std::size_t index = 0; index + 1 < points.size(); ++index) {
@@ -321,8 +323,9 @@ Reach reach_over(const Broadcast& broadcast, const LossModel& loss, double from,
       std::fill(mean.certainty.begin() + 1, mean.certainty.end(), Certainty::kSampled);
       break;
     }
-    points.insert(points.begin() + widest + 1,
-                  point_at((points[widest].placement + points[widest + 1].placement) / 2));
+    points.insert(
+        points.begin() + widest + 1,
+        point_at((points[widest].placement + points[widest + 1].placement) / 2, points.size()));
   }
   return mean;
 }

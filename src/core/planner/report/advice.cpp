@@ -5,6 +5,7 @@
 
 #include "core/base/parallel.h"
 #include "core/planner/run/best_bitrate.h"
+#include "core/planner/run/code_choice.h"
 #include "core/planner/run/planner_memory.h"
 
 namespace layercast::inline planner {
@@ -37,13 +38,18 @@ std::optional<CheaperDecoding> cheaper_decoding(const Planner& planner,
     return std::nullopt;
   }
   const double now = decode_time(scenario, memory.run());
+  Policy fastest = memory.policy().at_budget(
+      std::min<std::uint32_t>(kMostMore * scenario.budget, scenario.most_slots()));
+  fastest.codes = {{.shuffled = ~0ULL}};
+  if (now < kMuchFaster * decode_time(scenario, PlannedRun(fastest, fastest.classes())))
+    return std::nullopt;
   for (const double more : {1.005, kMostMore}) {
     const auto budget = static_cast<std::uint32_t>(
         std::min(std::ceil(more * scenario.budget), kMostMore * scenario.budget));
     if (budget == scenario.budget || budget > scenario.most_slots()) break;
     const std::optional<CertifiedRun> larger =
         best_bitrate(memory.search().budgets.own(), std::nullopt, {scenario.spread_ms}, budget);
-    const double then = larger ? decode_time(scenario, *larger->run) : 0;
+    const double then = larger ? decode_time(scenario, *with_faster_codes(*larger).run) : 0;
     if (then > 0 && now >= kMuchFaster * then) return CheaperDecoding{budget, now / then};
   }
   return std::nullopt;

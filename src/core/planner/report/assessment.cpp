@@ -53,7 +53,9 @@ Assessment assess_plan(const Planner& planner, const Progress& progress) {
   side_by_side(
       threads_for(assessment.used_slots),
       [&] {
-        prediction = predict(scenario, run, found.certified.value_or(CertifiedRun()).findings);
+        const CertifiedRun known = found.certified.value_or(CertifiedRun());
+        const bool is_made = known.prediction && &run.policy().problem() == &memory.problem();
+        prediction = is_made ? *known.prediction : predict(scenario, run, known.findings);
       },
       [&] { assessment.min_budget_kbps = min_budget_kbps(memory); },
       [&] {

@@ -170,7 +170,7 @@ bool every_cover_keeps(Policy& policy) {
       tried[index] = {run, certify(*run, all, Effort::kUsual)};
     });
     left = left.subspan(tried.size());
-    for (const auto& [run, findings] : tried) {
+    for (const auto& [run, findings, prediction] : tried) {
       for (std::size_t index = 0; index < all.size(); ++index) {
         if (findings[index].bound <= all[index].allowed) continue;
         ++misses;

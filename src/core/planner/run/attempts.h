@@ -11,12 +11,16 @@
 
 namespace layercast::inline planner {
 
+struct Prediction;
+
 struct CertifiedRun {
   const Policy& policy() const { return run->policy(); }
 
   std::shared_ptr<const PlannedRun> run;
   // For each of the problem's promises.
   std::vector<Finding> findings;
+  // On the problem's scenario, if the search has had to make it.
+  std::shared_ptr<const Prediction> prediction;
 };
 
 // Settles the prices, certifies and learns, a few times over. With `as_it_is`, the first attempt is

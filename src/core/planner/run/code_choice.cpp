@@ -40,18 +40,19 @@ SegmentCodes fastest_for_which(std::span<const std::size_t> layers, const auto& 
   SegmentCodes all;
   for (const std::size_t layer : layers) all.shuffled.set(layer);
   if (holds(all)) return all;
-  all.sturdy = true;
+  all.sturdy = all.shuffled;
   if (holds(all)) return all;
-  SegmentCodes kept{.sturdy = true};
+  SegmentCodes kept;
   for (const std::size_t layer : layers) {
     SegmentCodes more = kept;
-    more.shuffled.set(layer);
+    more.sturdy = more.shuffled.set(layer);
     if (more != all && holds(more)) kept = more;
   }
   return kept;
 }
 
-bool keeps_promises_alone(const Policy& policy, const LayerSizes& sizes) {
+bool keeps_promises_alone(Policy policy, const LayerSizes& sizes, const SegmentCodes& codes) {
+  policy.codes = {codes};
   std::vector<Claim> claims;
   for (const Promise& promise : policy.problem().promises())
     claims.push_back({&promise, policy.tables->allowed()[promise.group]});
@@ -60,17 +61,27 @@ bool keeps_promises_alone(const Policy& policy, const LayerSizes& sizes) {
                             std::less_equal(), &Finding::bound, &Claim::allowed);
 }
 
+// Not every promise is at its limit. So each layer in turn gets the usual grade if that `holds`.
+SegmentCodes least_sturdy(std::span<const std::size_t> layers, SegmentCodes codes,
+                          const auto& holds) {
+  for (const std::size_t layer : layers) {
+    SegmentCodes faster = codes;
+    faster.sturdy.reset(layer);
+    if (faster != codes && holds(faster)) codes = faster;
+  }
+  return codes;
+}
+
 // A cover that has no slot to spare keeps dense rows where it must, and costs the others nothing.
 Policy with_exceptions(const Policy& policy, std::vector<std::size_t> layers) {
   std::erase_if(layers, [&](std::size_t layer) { return !policy.codes.usual.shuffled[layer]; });
   const std::span<const SizeClass> covers = policy.tables->covers().all();
   std::vector<SegmentCodes> found(covers.size());
   in_parallel(covers.size(), threads_for(policy.used_slots()), [&](std::size_t index) {
-    found[index] = fastest_for_which(layers, [&](const SegmentCodes& codes) {
-      Policy tried = policy;
-      tried.codes = {codes};
-      return keeps_promises_alone(tried, covers[index].sizes);
-    });
+    const auto holds = [&](const SegmentCodes& codes) {
+      return keeps_promises_alone(policy, covers[index].sizes, codes);
+    };
+    found[index] = least_sturdy(layers, fastest_for_which(layers, holds), holds);
   });
   Policy changed = policy;
   for (std::size_t index = 0; index < covers.size(); ++index) {
@@ -140,24 +151,39 @@ class CodeTrials {
     }
   }
 
-  std::optional<CertifiedRun> in_same_packets(const SegmentCodes& codes,
+  std::optional<CertifiedRun> in_same_packets(Policy policy, const SegmentCodes& codes,
                                               std::span<const double> allowed) {
-    Policy policy = dense_.policy();
     policy.codes = {codes};
-    const std::optional<CertifiedRun> found = certified_within(policy, allowed);
+    std::optional<CertifiedRun> found = certified_within(policy, allowed);
     return keeps_bitrate(found) && riskier_groups(*found).empty() ? found : std::nullopt;
   }
 
- private:
-  bool keeps_bitrate(const std::optional<CertifiedRun>& found) const {
-    return found && kbps_of(found->policy()) >= (1 - kMeasuredTolerance) * dense_kbps_;
+  // For a single plan, which keeps its packets.
+  CertifiedRun less_sturdy(const CertifiedRun& found, std::span<const double> allowed) {
+    Policy policy = found.policy();
+    const SegmentCodes& before = found.policy().codes.usual;
+    const SegmentCodes faster = least_sturdy(layers_, before, [&](const SegmentCodes& codes) {
+      policy.codes = {codes};
+      return keeps_promises_alone(policy, policy.classes().front().sizes, codes) &&
+             keeps_bitrate(policy);
+    });
+    return faster == before ? found : in_same_packets(policy, faster, allowed).value_or(found);
   }
 
-  // Empty if the run and each group are as safe as with dense rows.
-  std::vector<bool> riskier_groups(const CertifiedRun& found) {
+ private:
+  bool keeps_bitrate(const Policy& policy) const {
+    return kbps_of(policy) >= (1 - kMeasuredTolerance) * dense_kbps_;
+  }
+  bool keeps_bitrate(const std::optional<CertifiedRun>& found) const {
+    return found && keeps_bitrate(found->policy());
+  }
+
+  // Empty if the run and each group are as safe as with dense rows. The run keeps its prediction.
+  std::vector<bool> riskier_groups(CertifiedRun& found) {
     // A live sender waits for a segment that nobody foresaw, which aims at no risk of its own.
     if (found.policy().only && are_draws_harmless(*found.run)) return {};
-    const Prediction now = prediction_of(found);
+    found.prediction = std::make_shared<const Prediction>(prediction_of(found));
+    const Prediction& now = *found.prediction;
     if (now.risk <= kAcceptedRisk) return {};
     if (!before_) before_ = prediction_of(dense_);
     bool is_safe = is_as_safe(now.risk, before_->risk);
@@ -189,11 +215,13 @@ CertifiedRun with_faster_codes(const CertifiedRun& dense, std::span<const double
   CertifiedRun best = dense;
   fastest_for_which(layers, [&](const SegmentCodes& codes) {
     const std::optional<CertifiedRun> found =
-        allowed.empty() ? trials.with(codes) : trials.in_same_packets(codes, allowed);
+        allowed.empty() ? trials.with(codes)
+                        : trials.in_same_packets(dense.policy(), codes, allowed);
     if (found) best = *found;
     return found.has_value();
   });
-  return best;
+  if (!best.policy().has_one_plan()) return best;
+  return trials.less_sturdy(best, allowed.empty() ? best.policy().tables->allowed() : allowed);
 }
 
 }  // namespace layercast::inline planner

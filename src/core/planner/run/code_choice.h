@@ -3,7 +3,7 @@
 // Its law asks for about one more packet heard in 1,400, and for many more where failures must be
 // very rare. If the run would lose its certificate, too much of its bitrate or its low risk, it
 // gets the sturdy grade. If even that is too much, the layers that are cheapest to decode stay
-// dense.
+// dense. Layers whose own promises have room then go back to the usual grade.
 #pragma once
 
 #include "core/planner/run/attempts.h"

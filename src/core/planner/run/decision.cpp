@@ -64,13 +64,14 @@ Restriction read_restriction(const Setting& document, const Scenario& scenario) 
 }
 
 Json json_of(const SegmentCodes& codes) {
-  return {{"layers", codes.shuffled.to_ulong()}, {"sturdy", codes.sturdy}};
+  return {{"layers", codes.shuffled.to_ulong()}, {"sturdy", codes.sturdy.to_ulong()}};
 }
 
 // A hint of 0.5.0 has rules for another code instead, and is read as one for dense rows.
 Codes read_codes(const Setting& document, const Problem& problem) {
   const auto read = [&](const Setting& its) {
-    return SegmentCodes{its["layers"].whole(0, (1U << problem.layers()) - 1), its["sturdy"].flag()};
+    const unsigned all = (1U << problem.layers()) - 1;
+    return SegmentCodes{its["layers"].whole(0, all), its["sturdy"].whole(0, all)};
   };
   Codes codes;
   if (document["shuffled"]) codes.usual = read(document["shuffled"]);

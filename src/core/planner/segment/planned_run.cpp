@@ -75,10 +75,6 @@ double PlannedRun::missed() const {
   return mean;
 }
 
-std::size_t PlannedRun::picks_for_all(std::size_t more) const {
-  return is_steady() ? more : classes_.size() + more;
-}
-
 // Systematic sampling. A class's expected picks are its part of those that are shared out evenly,
 // of which there is at most one for each, and its part of the rest by importance.
 std::vector<Pick> PlannedRun::picks(std::size_t count, std::uint64_t key) const {

@@ -48,8 +48,6 @@ class PlannedRun {
   // About `count` picks, by rising need. Half of them go where the tables expect the failures.
   std::vector<Pick> picks(std::size_t count, std::uint64_t key) const;
   std::vector<PlacedPick> placed_picks(std::size_t count, std::uint64_t key = 0) const;
-  // So many picks take in every class, and `more` times some of them again.
-  std::size_t picks_for_all(std::size_t more) const;
   // Among the segments that are sent up to `end`: one where the tables expect the failures.
   std::size_t typical(std::size_t end, double quantile = 0.5) const;
 

@@ -38,7 +38,8 @@ struct SegmentCodes {
 
   // The layers that are sent in the shuffled code, wherever their packets have room for it.
   std::bitset<kMaxLayers> shuffled;
-  bool sturdy = false;
+  // Those of them that have its sturdy grade.
+  std::bitset<kMaxLayers> sturdy;
 };
 
 struct Codes {

@@ -381,12 +381,13 @@ Allocation allocate(const Policy& policy, const Block& block, const LayerSizes& 
     };
     // The certificate of a cover's dense rows says nothing of a smaller segment's XOR rows.
     const bool is_shuffled =
-        codes.shuffled[layer] && shuffled_code(sources_of(cover), packets, codes.sturdy).shuffled;
+        codes.shuffled[layer] &&
+        shuffled_code(sources_of(cover), packets, codes.sturdy[layer]).shuffled;
     const std::uint32_t sources = sources_of(sizes);
-    allocation.layers.push_back(
-        {sources, packets,
-         is_shuffled ? shuffled_code(sources, packets, codes.sturdy) : problem.plain_code(layer),
-         mode});
+    allocation.layers.push_back({sources, packets,
+                                 is_shuffled ? shuffled_code(sources, packets, codes.sturdy[layer])
+                                             : problem.plain_code(layer),
+                                 mode});
   }
   return allocation;
 }

@@ -117,8 +117,6 @@ Covers::Covers(const Tables& tables) {
     nodes_[node_of[index]].cover = covers_.size();
     covers_.push_back(box.cover);
     floors_.push_back(box.floor);
-    for (std::size_t layer = 0; layer < problem.layers(); ++layer)
-      are_exact_ &= box.widths[layer] == 0 || !problem.is_promised(layer);
   }
 }
 

@@ -21,8 +21,6 @@ class Covers {
   std::span<const SizeClass> all() const { return covers_; }
   // Sizes that are unlike any of the run's are their own.
   const LayerSizes& of(const LayerSizes& sizes) const;
-  // Whether each segment has just as many source packets as its cover in every promised layer.
-  bool are_exact() const { return are_exact_; }
 
  private:
   // A box is either a cover's, or cut across a layer into the nodes `lower` and `lower + 1`.
@@ -39,7 +37,6 @@ class Covers {
   std::vector<SizeClass> covers_;
   // For each cover, the least sizes that it stands for.
   std::vector<LayerSizes> floors_;
-  bool are_exact_ = true;
 };
 
 }  // namespace layercast::inline planner

@@ -4,6 +4,7 @@
 
 #include "core/coding/shuffled_code.h"
 #include "core/planner/measures.h"
+#include "core/planner/report/advice.h"
 #include "core/planner/report/assessment.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/scenarios.h"
@@ -76,6 +77,35 @@ TEST(CodeChoice, TakesSlowerRowsOnlyInThePeakThatHasNoSlotToSpare) {
     EXPECT_LE(least_worst_failure(planner.scenario(), plan.allocation, scenario.groups[0]),
               1 - scenario.plan_for);
   }
+}
+
+TEST(CodeChoice, KeepsTheSturdyGradeToTheLayersThatNeedIt) {
+  int mixed = 0;
+  for (std::uint32_t sources = 100; sources < 112; ++sources) {
+    Scenario scenario = one_group({sources, 200}, independent(0.2), 1);
+    scenario.groups[0].phones = 10'000;
+    scenario.budget = min_budget(scenario).value();
+    const Planner planner(scenario);
+    const Plan plan = plan_of(Planner(planner.scenario(), planner.hint()));
+    EXPECT_EQ(plan, plan_of(planner));
+    EXPECT_LE(least_worst_failure(planner.scenario(), plan.allocation, scenario.groups[0]),
+              1 - scenario.plan_for);
+    const auto& layers = plan.allocation.layers;
+    mixed += is_all_shuffled(plan) && layers[0].code.sturdy != layers[1].code.sturdy;
+  }
+  EXPECT_GT(mixed, 0);
+}
+
+TEST(CodeChoice, ALargerBudgetIsAdvisedWhereItsCodeIsMuchFaster) {
+  Scenario scenario = one_group({100, 400}, independent(0.1), 1);
+  scenario.packet_bytes = 1000;
+  scenario.video.sizes = {{100'000, 400'000}};
+  scenario.groups[0].phones = 10'000;
+  scenario.budget = min_budget(scenario).value();
+  const Planner planner(scenario);
+  const Assessment tight = assess(planner);
+  scenario.budget = cheaper_decoding(planner, tight).value().budget;
+  EXPECT_LT(work_of(assess(Planner(scenario))), work_of(tight) / 1.25);
 }
 
 TEST(CodeChoice, ASegmentIsDenseWhereItsCoverIs) {
