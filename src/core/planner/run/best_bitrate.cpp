@@ -113,6 +113,17 @@ std::optional<CertifiedRun> certified_with_room(Policy policy) {
   return std::nullopt;
 }
 
+// Where the tables are blind to what a certificate finds, their prices mean nothing. The plan for
+// the promises alone has passed, so its own prices stay, and the bitrate gets ever less weight.
+CertifiedRun with_some_bitrate(const CertifiedRun& lean) {
+  for (const double dearer : {1, 20, 400, 8000}) {
+    Policy policy = for_bitrate(lean.policy());
+    for (Terms& terms : policy.terms) terms.price *= dearer;
+    if (std::optional<CertifiedRun> found = certified_once(policy)) return *std::move(found);
+  }
+  return lean;
+}
+
 Policy for_targets(Policy policy) {
   policy.goal = Goal::kTargets;
   policy.guard = 1;
@@ -170,7 +181,8 @@ std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest,
   if (!found) found = certified_with_room(widest);
   if (!found && aims_higher) found = certified_with_room(for_bitrate(lean));
   if (found) return without_more_shedding(*found, smallest.policy.budget, peak);
-  return promises_alone(smallest, budget);
+  found = promises_alone(smallest, budget);
+  return found ? std::optional(with_some_bitrate(*found)) : std::nullopt;
 }
 
 std::pair<Policy, std::optional<CertifiedRun>> with_own_packets(const SmallestBudget& smallest,
