@@ -1,6 +1,7 @@
 """The judge's rules on openings, margins and the lead, on histories that are made up."""
 
 import copy
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -95,6 +96,12 @@ def supply(times: Timeline, overdue: bool) -> set[str]:
     check = SegmentCheck(5, same, same, times, leaves(times).of(5), findings)
     check.check_supply([batch], {(5, 0)})
     return {*findings.violations, *findings.figures}
+
+
+def test_a_brief_stall_hides_a_late_block_only_in_its_own_segments() -> None:
+    calm = timeline(deadline_s=0.2)
+    assert supply(replace(calm, stalls=((1.2, 1.4),)), overdue=True) == {Rule.ISOLATION}
+    assert supply(replace(calm, stalls=((5.1, 5.3),)), overdue=True) == set()
 
 
 def test_a_late_block_is_found_though_no_phone_felt_it() -> None:

@@ -47,10 +47,12 @@ class SegmentCheck:
         )
         self.promised: Mask = ~self._has(Excuse.UNPROMISED)
         self.changed_in_a_stall: Mask = leave.stalled & self._reported & ~self.unchanged
+        self._touched: Mask = leave.excuses != 0
         # The lead covers brief stalls, so they alone take no slot away.
         if not leave.may_be_off_air and timeline.stalled_s((-np.inf, np.inf)) <= COVERED_S:
             lacked = np.isin(run.cause, (Cause.FEED, Cause.OFF_AIR))
             self.changed_in_a_stall &= ~(leave.only_stalled & lacked)
+            self._touched = leave.struck | leave.stalled
 
     def check_outcomes(self) -> None:
         run, simulated = self._run, self._simulated
@@ -94,7 +96,7 @@ class SegmentCheck:
                 held_back = is_needed_at_opening and (self._segment, batch.host) in withheld
                 if held_back and not self._has(Excuse.LOWER)[seats].all():
                     self._findings.figures[WITHHELD] += 1
-            elif self._excuses[seats].all():
+            elif self._touched[seats].all():
                 continue
             elif batch.lacked_slots or has_no_slack:
                 self._complain(Rule.ISOLATION, f"untouched host-{batch.host + 1} lacked slots")

@@ -25,6 +25,8 @@ class Leave:
     stalled: Mask
     # And nothing else can have changed these.
     only_stalled: Mask
+    # A fault has lately struck these.
+    struck: Mask
 
 
 def _pauses(timeline: Timeline) -> list[Fault]:
@@ -56,4 +58,5 @@ class Leaves:
         added = excuses & ~by_faults | self._by_stalls.excuses(segment)
         stalled = added & np.uint16(LOSSES | UNPROVEN) != 0
         only_stalled = stalled & (by_faults & np.uint16(LOSSES) == 0)
-        return Leave(excuses, segment in self._by_both.off_air, stalled, only_stalled)
+        may_be_off_air = segment in self._by_both.off_air
+        return Leave(excuses, may_be_off_air, stalled, only_stalled, by_faults != 0)
