@@ -91,6 +91,8 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [Checker](checker.md) | How the promises are checked from outside, and what that found |
 | [Steady tests](steady-tests.md) | Tests that count work or wait for events, where they measured time |
 | [One scheduler](test-scheduler.md) | Giving every test cores of its own |
+| [Where CI's time goes](ci-time.md) | What shortened CI, and what did not |
+| [Margins of the fault tests](test-margins.md) | How near each planted bug comes to going uncaught |
 | [Stalls of the machine](machine-stalls.md) | Telling a stall of the whole machine from load, and what it excuses in a test |
 | [A clock for tests](test-clock.md) | Whole nodes on a clock that leaves out the machine's stalls |
 | [Quick planted bugs](quick-planted-bugs.md) | A unit test that each planted bug must fail |

@@ -57,6 +57,12 @@ The four tests of `Audit/SlowMotley` set the length of `make test`: they took 27
 | Shorten a trial's start and end | Of the 16 s of `corruption`, 2 come before `run` and 2.5 after it |
 | Run linters on the idle share of the fault tests' cores | Not tried again. It is what made CI fail before. |
 
+## What is left to pack
+
+At 9133243 CI took 31 minutes. We guessed that the lock on cases at full load and a few long tests set that. But nearly all 31 cores were held throughout, except for 157 s of tests
+that run alone and one tail of 30 s. That was a trial of seven cores, which waited while smaller tests took each core that came free. The widest now start first.
+Splitting the longest tests would free no core-seconds, so we left them whole.
+
 ## Stalls
 
 We stopped each unit test, with all its processes, for 2 s at growing intervals. In a second pass the stops were of 1.3 s and came sooner. Both ran at 0ef8dea.
