@@ -200,7 +200,7 @@ def test_a_cut_at_the_end_stands_while_the_towers_pause():
     )
 
 
-@fault_case("H2", cores=6)
+@fault_case("H2", cores=6, alone=True)
 def test_long_cuts_leave_phones_absent_or_right():
     """Long cuts of host-1 must leave its phones absent or right. host-2 is the control."""
     options = ["--set=budget=1040", "--set=spread_ms=750", "--segments", 44]

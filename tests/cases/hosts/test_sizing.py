@@ -88,7 +88,7 @@ loss = 0.02
     finish(BUG if harm(verdict).get("off_air") else RIGHT, f"accepted: {summary(verdict)}")
 
 
-@fault_case("H3", cores=6)
+@fault_case("H3", cores=6, alone=True)
 def test_the_advised_crowd_fits_during_an_event():
     """The crowd that `run` advises must not miss during the scenario's own event."""
     SCENARIO = """
