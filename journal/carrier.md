@@ -38,6 +38,7 @@ The thresholds matter more than anything that the planner decides. On the walk, 
 | The first layer's MCS | 14 | 9 | 9 | 4 | 4 |
 
 At 0 dB a `run` of 2,000 phones was kept, at 99.97% for a predicted 99.96%. It missed 10 outcomes, as `simulate` did.
+With `drift_db = 3` the promise takes about 4 MHz at MCS 4, and that run was kept at 99.98%, as predicted.
 
 A run stores the modes and the air that the standard gave, and not its name. A better formula then changes no stored run.
 
@@ -54,7 +55,7 @@ Only the last option was built.
 
 The choice is settled into `coding.mode`, as the spread is into `spread_ms`. Towers and the hint need nothing new.
 
-| Free / fixed | Smallest budget | Mean kbit/s | CPU seconds of `plan`, once, on a busy machine |
+| Free / fixed | Smallest budget | Mean kbit/s | CPU seconds of `plan` at 701220d7, once, on a busy machine |
 |---|---|---|---|
 | Three modes, in 600 slots | 540 / 540 | 3,093 / 3,093 | 2.7 / 3.3 |
 | In 900 slots | 540 / 540 | 4,284 / 3,973 | 3.6 / 3.9 |

@@ -144,6 +144,26 @@ def test_a_layer_that_nobody_is_promised_gets_the_bearer_that_most_seats_hear(
     assert lean["min_budget"] == fixed["min_budget"] == free["min_budget"]
 
 
+@pytest.mark.parametrize("budget", [520, 560])
+def test_spare_slots_carry_a_further_layer_under_drift(
+    layercast: Program, tmp_path: Path, budget: int
+) -> None:
+    scenario = """
+    carrier = { standard = "lte-broadcast", mhz = 10, mcs = [4, 14] }
+    video.layer_kbps = [300, 1000]
+    coding.mode = ["mcs-4", "mcs-14"]
+    [[group]]
+    name = "stands"
+    phones = 2000
+    target_layer = 1
+    sinr_db = [11, 30]
+    fading = { doppler_hz = 2 }
+    drift_db = 3
+    """
+    plan = layercast.json("plan", write_scenario(tmp_path, scenario), "--set", f"budget={budget}")
+    assert plan["mean_kbps"] > 700
+
+
 def test_a_sweep_simulates_on_the_bearers_that_it_planned(
     layercast: Program, tmp_path: Path
 ) -> None:
