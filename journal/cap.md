@@ -1,15 +1,14 @@
 # A cap for the encoder
 
-The figures here are from a study with an earlier planner, on tables of sizes that a script had cut. Those scripts were not kept.
-The cap that the planner chooses has not been measured.
-
 ## The problem
 
 Each segment must keep the promise by itself, so the largest sets the budget. On Kestrel Arena's crowd, football took 2,605 slots.
 Shedding the peaks saves slots, but weakens the promise ([each segment](each-segment.md)). A broadcaster would cap the encoder, and
 the planner did not say where.
 
-## What the study found
+## What a first study found
+
+It used an earlier planner, on tables of sizes that a script had cut. The script was not kept.
 
 A segment's need is nearly linear in its layers' source packets. A fit to 48 plans for that crowd gave
 
@@ -33,25 +32,61 @@ cause was its 64 covers: a box around segments that lie on the cap has its corne
 Sharing one budget among streams is the other way to flatten peaks. By the formula it saves 32 to 46% on different stretches of the
 match, 6 to 9% on video that is already capped, and nothing where the peaks coincide. So the cap came first.
 
-## The options
+## The weights
 
-Only the last was written.
+Both were built. The first is at d69b66c4. For each we filled football's cap of 1,138 slots with other mixes of layers, and planned each mix
+by itself. The budget was 1,150, with `spread_ms = 950`.
+
+| Weights | Base to top | Slots that the mixes needed | Football keeps | Its `min_budget` at 94.5% |
+|---|---|---|---|---|
+| The tables' rates for the mean segment | 4.83, 2.80, 1.82, 1.23 | 1,073 to 1,198; 7 of 24 over the budget | 95.18% | 1,120 |
+| Each layer with nearly all the slots (chosen) | 4.55, 2.77, 1.86, 1.30 | 1,123 to 1,140; none of 9 | 94.79% | 1,130 |
+
+We had guessed that a mix needs more than its corners suggest, since small layers need more to spare. Under fades it is mostly the other way round,
+likely because each layer of a mix gets the part of the block that suits it. So the corners give a cap that the
+mixes stay under. The first weights keep 0.4% more bytes, but their cap is false for a video that is heavy at the top.
+
+The guess holds where packets are few, so the centre is certified too. The corners come from the tables, and get 1% of slack.
+We then planned the corners and five random mixes for eight plans, with fades, modes, a trace and 100 to 2,500 slots. All 69 fitted, in 92.8 to 99.5% of the budget.
+
+A capped run is weighed at its uncut peak and not at its budget, so that `min_budget` names a cap that is found again when it is used.
+That makes football's weights 4.66, 2.80, 1.87 and 1.29.
+
+## One certificate for all sizes under the cap
+
+It was to replace the covers. We found no way that is both sound and cheap.
 
 | Option | Verdict |
 |---|---|
-| Trust the linear rule, with a margin | A fit is no bound, and its worst error was 3.7%. |
-| Certify the cap's corners, and infer what lies between | That takes a need which is convex in the packets. A small layer needs more spare packets for its size than a large one, so it is not. |
-| Cover every size under the cap, in place of the run's covers | Sound, since fewer source packets never fail more. But the cap's face has one dimension fewer than the video has layers, and the covers for a given waste grow with that power. The run's own segments are fewer. |
-| Cut first, and certify what is left like any video | Chosen. The weights only decide what is cut, so a bad weight costs bytes and never a promise. |
+| Trust the linear rule | It held in 69 of 69, but a fit is no bound. The first rule looked as good, and was 5% off at a corner. |
+| Certify the corners, and infer the rest | That takes a need which is convex in the packets. It is not: on `same-average.toml` the corners need 975 to 984 slots, and a mix needs 991. Each mix also has other slots, and on a trace nothing follows from one set of slots for another. |
+| Certify each layer by itself, and add the failures | Layers mostly fail together, so the sum wastes the allowance, and halving that costs 7% (1,048 slots for 1%, 1,120 for 0.5%). A layer's slots also depend on the other layers' sizes, so it is no table of one dimension. Not built. |
+| Cover the whole simplex with a lattice | Sound, since fewer source packets never fail more. With L layers and a waste of w it takes about ((L-1)/w)^(L-1) / (L-1)! covers. For four layers that is 4,500 at 10%, 36,000 at 5% and 4.5 million at 1%. Football has 1.8% to spare. Not built. |
+| Cut first, and certify what is left like any video (chosen) | At most one cover for each segment. Football's lowest cap is 1,127 slots and needs 1,130, so the 100 wasted slots are gone. |
 
-So the covers stay, since they are the certificate. A size that nobody foresaw gets one of its own in the library, and is cut further
-if that fails.
+A run that is not capped would need the covers anyway. A size that nobody foresaw gets its own certificate in the library.
 
-## Choices within it
+## Planning time
 
-- **The weights** are the tables' packets for each source packet, at the smallest budget of the mean segment. They do not depend on
-  the scenario's budget, so `min_budget` names a cap that is found again when it is used.
+One run each on four cores of a busy machine, in seconds of wall time and of CPU.
+
+| `plan` | Before | After |
+|---|---|---|
+| Football capped in 1,150 slots, against d69b66c4 | 16.0, 55 | 4.4, 14 |
+| Kestrel Arena, which now gets a cap, against d69b66c4 | 0.71, 1.8 | 0.86, 2.1 |
+| Football in 2,600 slots, likewise | 1.56, 4.5 | 1.70, 4.8 |
+| Football refused at 1,150, which now tries the cap, against 9133243 | 2.9, 7.2 | 4.2, 9.8 |
+| The first 300 segments of `full-match.toml` refused at 1,300, likewise | 2.6, 9.1 | AFTER300 |
+| Football capped and refused at 1,000, with its offers | | 13, 41 |
+
+The first search planned the whole run at each cap that it tried, and the last one twice more. Now the centre's certificate names the cap, one plan of
+the run mostly confirms it, and the planner keeps that plan.
+
+## Smaller choices
+
 - **The cap is stored with the run,** as the spread is. A segment's sizes stay a pure function of the settings, so two towers cannot differ.
+- **`min_budget` is always the lowest cap's.** It was the least of that and the chosen cap's. With three modes a cap of 577 happened to need 580
+  slots, where 576 needed 583. So 580 was named, and 582 was refused.
 - **The highest cap is not always the best.** It puts the run at its smallest budget, with nothing left against bad luck. A low risk
   ranks above the bitrate, so the cap then falls, as far as `keep_bytes` lets it.
 - **Rivals in `--compare` send the same cut video.** Else the layers' smallest budget would be for fewer bytes than theirs.

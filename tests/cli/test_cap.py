@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from browser import Browser
 from program import SMALL_CELL, Program, write_scenario
 
 ROWS = [(2000, 6000) if segment == 7 else (1000, 3000) for segment in range(20)]
@@ -46,6 +47,44 @@ def test_a_refusal_offers_the_cap_and_every_output_says_what_it_cuts(
     points = layercast.json("sweep", scenario, *CAPPED, *budgets)["points"]
     assert [point["bytes_kept"] for point in points] == [trimmed["bytes_kept"], 1]
     assert [point["verdict"] for point in points] == ["kept", "kept"]
+
+
+def test_the_pages_say_what_was_cut(layercast: Program, tmp_path: Path, browser: Browser) -> None:
+    options = (one_peak(tmp_path), *CAPPED)
+    layercast("simulate", *options, "--out", tmp_path / "run")
+    browser.open(tmp_path / "run" / "report.html")
+    assert "The cap cuts 1 of 20 segments" in browser.text("header")
+    layercast("sweep", *options, "--vary", "budget=90,200", "--out", tmp_path / "sweep")
+    browser.open(tmp_path / "sweep" / "sweep.html")
+    assert "The cap cuts the video" in browser.text("header")
+
+
+def test_any_plan_gives_a_cap_that_another_video_can_fill(
+    layercast: Program, tmp_path: Path
+) -> None:
+    scenario = write_scenario(tmp_path)
+    cap = layercast.json("plan", scenario)["cap"]
+    assert f"cap: {cap['slots']} slots" in layercast("plan", scenario).stdout
+    for base in (1, 15, 30):
+        top = int((cap["slots"] - base * cap["slots_per_packet"][0]) / cap["slots_per_packet"][1])
+        plan = layercast.json("plan", scenario, "--set", f"video.layer_packets={[base, top]}")
+        assert 0.85 * plan["budget"] < plan["min_budget"] <= plan["budget"]
+
+
+def test_a_peak_is_cut_rather_than_shed(layercast: Program, tmp_path: Path) -> None:
+    options = (one_peak(tmp_path), "--set", "shed_peaks=true", "--set", "promise=0.8")
+    assert layercast.json("plan", *options)["groups"][0]["shed"]["segments"] == 1
+    plan = layercast.json("plan", *options, *CAPPED)
+    assert plan["groups"][0]["shed"]["segments"] == 0 and plan["trimmed"]["segments"] == 1
+
+
+def test_renditions_have_a_cap_and_a_ladder(layercast: Program, tmp_path: Path) -> None:
+    options = (one_peak(tmp_path), "--set", "video.renditions=true")
+    verdict = layercast.json("simulate", *options, *CAPPED, "--out", tmp_path / "run")
+    assert verdict["verdict"] == "kept" and verdict["trimmed"]["segments"] == 1
+    rates = layercast.json("ladder", *options)["layer_kbps"]
+    assert rates[1] == pytest.approx(3 * rates[0], rel=0.01)
+    assert layercast.json("plan", *options, "--set", f"video.layer_kbps={rates}")["min_budget"] > 85
 
 
 def test_no_more_is_cut_than_keep_bytes_allows(layercast: Program, tmp_path: Path) -> None:

@@ -49,12 +49,15 @@ function keyMenus(sweep, view, redraw) {
 function sweepHeader(sweep, menus) {
   const feasible = sweep.points.filter((point) => point.feasible).length;
   const kept = sweep.points.filter((point) => point.verdict === "kept").length;
+  const bytesKept = Math.min(...sweep.points.map((point) => point.bytes_kept ?? 1));
   return element("header",
     element(sweep.name.length > 50 ? "h1.long" : "h1", sweep.name),
     element("p", "A sweep of ", ...listed(sweep.keys), ". The planner " +
       `${sweep.belief ? "believes" : "finds"} the budget enough at ${commas(feasible)} of ` +
       `${counted(sweep.points.length, "point")}.`,
-    sweep.points[0].verdict ? ` The simulation kept the promises at ${commas(kept)}.` : ""),
+    sweep.points[0].verdict ? ` The simulation kept the promises at ${commas(kept)}.` : "",
+    bytesKept < 1 ? ` The cap cuts the video, to as little as ${percent(bytesKept)} of its bytes.`
+      : ""),
     sweep.belief ? element("p.belief", element("strong", sweep.belief)) : "",
     element("p.options", "Options: ", code(sweep.options.join(" "))),
     ...sweep.notes.map((note) => element("p.quiet", note)),

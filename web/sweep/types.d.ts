@@ -12,6 +12,7 @@ interface SweepPoint extends SweepFields {
   limiting_group: string | null;
   mean_kbps: number;
   video_kbps: number;
+  bytes_kept?: number;
   layers: (SweepFields & { packets: number })[];
   groups: SweepFields[];
   compare?: SweepFields[];

@@ -67,6 +67,16 @@ TEST_P(EachSegment, KeepsAllThatThePlannerClaimsWithoutShedding) {
 
 INSTANTIATE_TEST_SUITE_P(Audit, EachSegment, ::testing::Range<std::uint64_t>(2, 6));
 
+class Capped : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(Capped, MatchKeepsItsBoundsInTheSmallestBudget) {
+  Scenario scenario = without_shedding(peaky_scenario(GetParam()));
+  scenario.video.capped = true;
+  EXPECT_THAT(audit_bounds(scenario), ::testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Audit, Capped, ::testing::Values(3));
+
 class MotleyRenditions : public ::testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(MotleyRenditions, KeepAllThatThePlannerClaims) {

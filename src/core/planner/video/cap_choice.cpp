@@ -49,7 +49,8 @@ class CapSearch {
   }
 
   SmallestBudget least() { return tried_[lowest_]->budgets().least(); }
-  bool has_room(std::uint32_t slots) { return at(slots)->has_room(scenario_.shed_peaks); }
+  // Peaks are shed only once the cap can fall no further.
+  bool has_room(std::uint32_t slots) { return at(slots)->has_room(/*shed_peaks=*/false); }
   std::uint32_t grain() const { return 1 + scenario_.budget / kParts; }
 
   std::uint32_t highest() {
