@@ -40,7 +40,7 @@ by itself. The budget was 1,150, with `spread_ms = 950`.
 | Weights | Base to top | Slots that the mixes needed | Football keeps | Its `min_budget` at 94.5% |
 |---|---|---|---|---|
 | The tables' rates for the mean segment | 4.83, 2.80, 1.82, 1.23 | 1,073 to 1,198; 7 of 24 over the budget | 95.18% | 1,120 |
-| Each layer with nearly all the slots (chosen) | 4.55, 2.77, 1.86, 1.30 | 1,123 to 1,140; none of 9 | 94.79% | 1,130 |
+| Each layer with nearly all the slots (chosen) | 4.55, 2.77, 1.86, 1.30 | 1,123 to 1,140; none of 9 | 94.80% | 1,130 |
 
 We had guessed that a mix needs more than its corners suggest, since small layers need more to spare. Under fades it is mostly the other way round,
 likely because each layer of a mix gets the part of the block that suits it. So the corners give a cap that the
@@ -81,6 +81,13 @@ One run each on four cores of a busy machine, in seconds of wall time and of CPU
 
 The first search planned the whole run at each cap that it tried, and the last one twice more. Now the centre's certificate names the cap, one plan of
 the run mostly confirms it, and the planner keeps that plan.
+
+Where no budget helps, the search for a corner ran on to the limits: 59 s of CPU for 22, with fades of 3 s. It now ends at twice its guess, and such a plan has no cap.
+
+## With real decoders
+
+Football in 1,150 slots was `kept` over all 2,984 segments, with 50 simulated phones at each group's worst loss. From pitch-side to the concourse
+they reached 99.92, 99.84, 99.82 and 99.77%, where 99.92, 99.83, 99.80 and 99.78% were predicted.
 
 ## Smaller choices
 

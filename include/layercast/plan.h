@@ -47,7 +47,8 @@ class BroadcastPlan {
   std::vector<std::uint32_t> layer_bytes(std::uint32_t segment) const;
 
   // It is not proved for all sizes, so check them below. With `video.capped`, layer_bytes() are
-  // within it. Nothing if no layer is promised, if no video fits, or with `coding.packets`.
+  // within it. Nothing if no layer is promised, if no budget or no video keeps the promises, or
+  // with `coding.packets`.
   std::optional<EncoderCap> cap() const;
   // These layers' bytes, scaled down alike until they have a certificate, and are within the cap
   // if the video is `capped`. A PacketEncoder accepts the result. Nothing if a hundredth of them

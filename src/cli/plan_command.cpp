@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "cli/plan_output.h"
+#include "cli/progress_line.h"
 #include "cli/scenario_options.h"
 
 namespace layercast::inline cli {
@@ -44,7 +45,7 @@ class PlanCommand : public Command {
                                  scenario.segments - 1, *asked_.segment));
     }
     if (seats_) check_seats_file(*seats_, scenario);
-    const Planner planner(scenario);
+    const Planner planner(scenario, progress_line());
     if (print_plan(planner, scenario_.request(), asked_)) return ExitStatus::kBudgetTooSmall;
     if (seats_) write_file(*seats_, seats_csv(planner));
     return ExitStatus::kSuccess;

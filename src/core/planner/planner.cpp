@@ -34,7 +34,8 @@ Plan plan_with(const Planner& planner, RunId run, std::uint32_t segment,
 
 }  // namespace
 
-Planner::Planner(const Scenario& scenario) : memory_(memory_under_cap(scenario)) {}
+Planner::Planner(const Scenario& scenario, const Progress& progress)
+    : memory_(memory_under_cap(scenario, progress)) {}
 
 Planner::Planner(const Scenario& scenario, std::string_view hint)
     : memory_(std::make_shared<Memory>(

@@ -61,7 +61,7 @@ namespace layercast::inline planner {
 // searches for the rest when it is first asked.
 class Planner {
  public:
-  explicit Planner(const Scenario& scenario);
+  explicit Planner(const Scenario& scenario, const Progress& progress = no_progress);
   // Joins a run that another planner has settled, and keeps the scenario's spread, edge and cap.
   // `hint` is empty, or the hint() of that planner. Throws BadInput otherwise.
   Planner(const Scenario& scenario, std::string_view hint);

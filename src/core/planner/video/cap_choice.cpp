@@ -26,17 +26,23 @@ double risk_of(Planner::Memory& memory) {
 // Tries the caps above the lowest, and keeps the work on each.
 class CapSearch {
  public:
-  explicit CapSearch(const MemoryPointer& lowest)
-      : scenario_(lowest->given()),
+  CapSearch(const MemoryPointer& lowest, const Progress& progress)
+      : progress_(progress),
+        scenario_(lowest->given()),
         lowest_(scenario_.video.cap->slots),
         uncut_(std::max(lowest_, slots_that_cut_nothing(scenario_))),
         tried_{{lowest_, lowest}} {}
 
-  MemoryPointer best() { return at(at_low_risk(highest())); }
+  MemoryPointer best() {
+    MemoryPointer found = at(at_low_risk(highest()));
+    progress_(kTask, 1, 1);
+    return found;
+  }
 
  private:
   // A video that is cut comes up to the budget, so it keeps the spread that needs least.
   const MemoryPointer& at(std::uint32_t slots) {
+    progress_(kTask, 0, 1);
     MemoryPointer& memory = tried_[slots];
     if (memory) return memory;
     Scenario scenario = scenario_;
@@ -81,8 +87,10 @@ class CapSearch {
     return last_for_which(lowest_, highest, holds, grain());
   }
 
+  static constexpr std::string_view kTask = "choosing the cap";
   static constexpr std::uint32_t kParts = 200;
 
+  const Progress& progress_;
   const Scenario& scenario_;
   const std::uint32_t lowest_;
   const std::uint32_t uncut_;
@@ -101,23 +109,28 @@ Scenario with_lowest_cap(Scenario scenario) {
   const SlotOrder order{{widest_spread_ms(problem, {uncut.spread_ms})},
                         Profile::even(problem.layers())};
   Policy peak = first_policy(problem, order).for_neediest();
+  for (std::size_t layer = 0; layer < problem.layers(); ++layer) {
+    const std::uint8_t mode = peak.tables->leanest_mode(problem.mean_sizes(), layer);
+    if (peak.tables->rates(layer, mode).is_hopeless) return scenario;
+  }
   peak = peak.at_budget(peak.slots_needed_by(peak.strata().front().sizes));
   scenario.video.cap = weighed_cap(calibrated(peak, true), peak.budget);
   return with_cap_tightened(std::move(scenario));
 }
 
-MemoryPointer memory_under_cap(const Scenario& scenario) {
+MemoryPointer memory_under_cap(const Scenario& scenario, const Progress& progress) {
   const bool is_chosen = scenario.video.cap.has_value();
   const auto memory = std::make_shared<Planner::Memory>(
       is_chosen ? scenario : with_lowest_cap(scenario), FixedSpread{scenario.spread_ms}, "");
-  return is_chosen || !memory->given().video.cap ? memory : CapSearch(memory).best();
+  return is_chosen || !memory->given().video.cap ? memory : CapSearch(memory, progress).best();
 }
 
 std::optional<Cap> cap_of(const Planner& planner) {
   Scenario scenario = planner.scenario();
   if (trimmed_by_cap(scenario).value_or(Trimmed()).segments > 0) return scenario.video.cap;
   const Policy policy = planner.memory().policy_for_any_size();
-  if (policy.terms.empty() || policy.has_own_packets) return std::nullopt;
+  if (policy.terms.empty() || policy.has_own_packets || !planner.memory().search().min_slots())
+    return std::nullopt;
   Cap& cap = scenario.video.cap.emplace(weighed_cap(policy, policy.used_slots()));
   cap.slots = slots_for_cap(cap, policy);
   if (cap.slots == 0) return std::nullopt;

@@ -10,12 +10,13 @@
 namespace layercast::inline planner {
 
 // With the lowest cap that keeps `keep_bytes`, weighed anew. It is the same for every budget. A
-// scenario gets none unless it is `capped`, and some layer is promised.
+// scenario gets none unless it is `capped`, some layer is promised, and none is hopeless.
 Scenario with_lowest_cap(Scenario scenario);
 
 // A planner's work, for a `capped` video under the cap of its budget. That is lower where the run's
 // certificate or risk asks for it, and never below the lowest. A cap that the scenario has stays.
-std::shared_ptr<Planner::Memory> memory_under_cap(const Scenario& scenario);
+std::shared_ptr<Planner::Memory> memory_under_cap(const Scenario& scenario,
+                                                  const Progress& progress);
 
 // The cap that cuts the video, or else the one for this plan's slots and spread. Nothing if no
 // layer is promised, if no video fits, or if the packets are the scenario's own.

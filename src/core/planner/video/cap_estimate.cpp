@@ -27,6 +27,16 @@ std::uint32_t whole_packets(double packets) {
   return static_cast<std::uint32_t>(std::clamp<double>(packets, 1, kMaxLayerPackets));
 }
 
+// By corrected tables. A corner that no budget carries would take the search to the limits.
+std::uint32_t slots_for_corner(const LayerSizes& corner, const Policy& even) {
+  constexpr std::uint32_t kParts = 2000;
+  const std::uint32_t guess = even.slots_needed_by(corner);
+  const std::uint32_t most = even.problem().within_limits(2.0 * guess);
+  const Policy alone = calibrated(lean_for(corner, even).at_budget(guess));
+  const auto is_enough = [&](std::uint32_t slots) { return seems_enough(alone.at_budget(slots)); };
+  return first_enough(guess, 1, most, is_enough, 1 + guess / kParts).value_or(most);
+}
+
 // Each layer that has a weight gets as many of the slots.
 LayerSizes centre_of(const Cap& cap, double slots) {
   const std::vector<double>& weights = cap.slots_per_packet;
@@ -70,8 +80,7 @@ Cap weighed_cap(const Policy& policy, std::uint32_t slots) {
     const double usual = tables.rates(layer, tables.leanest_mode(large, layer)).ample;
     const std::uint32_t packets = whole_packets(std::max(slots / usual, kFewestPackets));
     corner[layer] = packets * cap.packet_bytes[layer];
-    const std::optional<Policy> enough = fewest_slots(calibrated(lean_for(corner, even)));
-    const double rate = enough ? std::max((enough->budget - others) / packets, 1.0) : usual;
+    const double rate = std::max((slots_for_corner(corner, even) - others) / packets, 1.0);
     cap.slots_per_packet[layer] = std::ceil(kThousandths * rate) / kThousandths;
   });
   return cap;
