@@ -47,7 +47,11 @@ on 32 cores if waking a thread cost nothing. In seconds, at about de6648c:
 
 We had expected the matches to have the longest chains. They have thousands of segments to share out, where a steady run has
 four groups. Its chain is 45 rounds of the profile (0.05 s), the risk's patterns (0.06), two predictions of the
-same run (0.12) and a headroom (0.09). One of those predictions could be kept for the other.
+same run (0.12) and a headroom (0.09).
+
+The search now keeps its prediction for the report. A group's three measures of risk run side by side, as do the first three seats of a mean.
+Together they took that chain from 0.50 s to 0.28, and the CPU time from 2.0 s to 1.5. Each is one run on a busy machine, where the parts that
+did not change were also about a quarter faster. The wait on 32 quiet cores was not measured again.
 
 Probing several budgets at once would shorten the chain too. We left it out, since it spends CPU on probes that
 are thrown away.

@@ -22,6 +22,7 @@
 //                                                             +--> it keeps them
 //
 // A run of one size is its own cover. A run that sheds peaks has none, and is judged on its mean.
+// A single plan's certificate corrects the tables. That of many plans lowers their aims instead.
 // A capped video is cut first, and then planned like any other.                 video/cap_choice.h
 //
 //   1. The smallest budget, with no weight on the bitrate.                run/smallest_budget.h
@@ -32,8 +33,9 @@
 //      The least of all is `min_budget`.
 //   2. The scenario's budget, from the first of those that fits.          run/best_bitrate.h
 //      Lower the aims until the risk is low, tighten the guard, take the least spread that serves,
-//      and run the loop for the bitrate. If it fails, give those up one by one.
-//   3. Faster codes, as far as the loop still passes.                     run/code_choice.h
+//      and run the loop for the bitrate. If that costs video, try the longest spread too. If it
+//      fails, give those up one by one, and last the bitrate's weight.
+//   3. Faster codes, layer by layer, as far as the loop still passes.     run/code_choice.h
 //   4. If the budget is too small, steps 1 to 3 without the margin, and then shedding peaks. Else
 //      the best effort, which has no certificate, unless a trace's luck gives it one. Such luck
 //      also lowers `min_budget`.                                          run/planner_memory.h
