@@ -31,6 +31,8 @@ Each is one run, on cores of their own of a busy machine.
 | Small | 15,000 | `kept` | 6.1 s | 2.6% | None |
 | Small, with a failing feed | 18,000 | `broken` | 6.2 s | 3.1% | Only where it failed |
 | Medium | 34,000 | `kept` | 6.8 s | 0.55% | 1,041 of 4,080,000 outcomes `missed`, so the trial failed |
+| Medium again, to record delays | 43,000 | `kept` | 6.8 s | 0.54% | None |
 
 Those misses were 31 groups of at most one cohort each, on slow and fast hosts alike. Six to eleven hosts shared a core, and receivers take turns only within one host.
-That is the likely cause, but it was not proved: the trial did not yet record delays of single cores.
+So a core that is held up soon costs a cohort its margin. The cause was not proved: the first run did not record delays of single cores, and the second had only one, of 41 ms.
+The first was also offered a fifth fewer phones, so the machine was slower then.
