@@ -76,7 +76,7 @@ One run each on four cores of a busy machine, in seconds of wall time and of CPU
 | Kestrel Arena, which now gets a cap, against d69b66c4 | 0.71, 1.8 | 0.86, 2.1 |
 | Football in 2,600 slots, likewise | 1.56, 4.5 | 1.70, 4.8 |
 | Football refused at 1,150, which now tries the cap, against 9133243 | 2.9, 7.2 | 4.2, 9.8 |
-| The first 300 segments of `full-match.toml` refused at 1,300, likewise | 2.6, 9.1 | AFTER300 |
+| The first 300 segments of `full-match.toml` refused at 1,300, likewise, on 20 shared cores | 4.1, 9.3 | 4.3, 11.2 |
 | Football capped and refused at 1,000, with its offers | | 13, 41 |
 
 The first search planned the whole run at each cap that it tried, and the last one twice more. Now the centre's certificate names the cap, one plan of
