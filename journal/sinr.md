@@ -11,8 +11,8 @@ mode at a margin of 15 dB and a fast one at 5 dB, a layer of 125 packets in the 
 | 10 | 223 | 228 (0.31%) | 195 (7%) | 137 (100%) |
 | 50 | 196 | 196 (0.44%) | 194 (0.8%) | 135 (100%) |
 
-All figures on this page are from a prototype outside the product. It drew 200,000 Clarke or Rice paths for each channel through a BLER curve 0.5 dB wide, in 540
-cases: k of 0, 4 and 10, and blocks of 1, 1.75 and 2 s. Its fading was flat in frequency. The product's own code has not been measured yet.
+This table and the next are from a prototype outside the product. It drew 200,000 Clarke or Rice paths for each channel through a BLER curve 0.5 dB wide, in 540
+cases: k of 0, 4 and 10, and blocks of 1, 1.75 and 2 s. Its fading was flat in frequency.
 
 ## Which model
 
@@ -31,15 +31,33 @@ Packets beyond the true need, in percent, as least / median / most:
 - **Slow fading with a line of sight** stays very wasteful. Nothing that was tried is both safe and better.
 
 At 50 Hz the chain was up to 5 packets short, probably because evenly spaced packets fall in step with the Doppler period. So faster fading counts as 10 Hz. At a margin of 10 dB,
-layers of 38, 125 and 250 packets then get 49, 156 and 312, where true fading at 50 Hz needs 49, 150 and 293. That is the only case in which this margin has been compared with the truth.
+layers of 38, 125 and 250 packets then get 49, 156 and 312, where true fading at 50 Hz needs 49, 150 and 293.
 Adding a few packets to each layer was not built: the planner and the phones would then have different channels.
+
+## Small layers, rare fades and fast fading
+
+"Safe up to 10 Hz" was a wrong guess: the prototype had no layer below 38 packets. A second one drew exact Gaussian paths with Clarke's correlation through the logistic BLER curve, 40,000 to 100,000 for each case.
+It took 4 to 160 even packets in 1, 2 or 4 s, 0.3 to 300 Hz, and margins from -3 to 20 dB: 3,060 cases for each k. Each got the most source packets that the chain allows at 0.5%.
+Packets are *in step* if their gap is a whole number of Doppler periods, or up to 0.12 more. The grid is dense there on purpose. The worst true failure, in percent:
+
+| k | First chain, not in step | Today's, not in step | Both, in step, at 1 / 2 / 4 s | A slower chain, in step | Median waste of today's, up to 2 Hz / to 10 Hz / above | Of the slower |
+|---|---|---|---|---|---|---|
+| 0 | 0.72 | 0.72 | 0.5 / 0.7 / 0.7 | 0.5 / 0.5 / 0.7 | 6 / 0 / 11 | 6 / 2 / 12 |
+| 1 | 0.47 | 0.47 | 1.7 / 3.2 / 4.7 | 0.5 / 0.6 / 1.7 | 10 / 9 / 14 | 10 / 46 / 40 |
+| 4 | 0.60 | 0.58 | 1.8 / 3.6 / 5.8 | 0.5 / 1.1 / 1.8 | 29 / 18 / 18 | 29 / 92 / 50 |
+| 10 | 0.86 | 0.56 | 2.6 / 4.1 / 6.2 | 0.3 / 0.9 / 2.6 | 65 / 17 / 17 | 65 / 98 / 47 |
+| 100 | 1.09 | 0.48 | 1.2 / 3.4 / 4.6 | 0.3 / 0.8 / 1.2 | 47 / 17 / 14 | 47 / 49 / 39 |
+
+Waste is how many more source packets true fading would allow, in percent. Today's chain differs from the first in its [rare fades](bugs/S141-slowed-chain-fades-too-seldom.md). That changed
+the waste only at k = 100, where it was 1 / 10 / 9. The slower chain took sqrt(fd / 2) Hz with a line of sight and sqrt(5 fd) without, but left fading up to 2 Hz alone. It nearly doubles
+the cost at 2 to 10 Hz and still fails, so it lost, and [packets in step](bugs/S142-packets-in-step-with-doppler.md) remain open.
 
 ## Drift
 
 One phone that stood still logged a deviation of 3.3 dB. Plans that left out 3 dB failed 3.8 to 13% of their blocks. Taking the mean of the chain's failure over the drift brought that back to 0.37 to 0.46%.
 
-That mean is not exact for a block in which the drift is drawn anew. So the planner samples a drifting seat, by the function that the phones use, and the certificate rests on the sample's bound.
-A mean of exact recursions could still steer the search, or serve as the sample's control. Neither was built.
+That mean is not exact for a block in which the drift is drawn anew. So the certificate rests on a sample's bound. The tables that steer the search take the mean of exact recursions, where a spell lasts two blocks or more.
+At first a new drift also [drew the fade anew](bugs/S140-drift-redraws-the-fade.md).
 
 ## Nesting the modes
 
@@ -47,10 +65,36 @@ A phone has one Poisson clock, with one uniform number at each tick. A mode whos
 Each mode is then exactly its chain. A higher threshold has a higher a and a lower b, so the fades nest.
 
 The rate b grows without bound with the margin, and R must be at least a + b. A clock that followed the sturdiest mode would make a phone's losses depend on modes that are not sent, and would be dearest for the best seats.
-So R is 32 ticks in a Doppler period, and a faster chain is slowed to that at the same loss. The 32 is a guess.
+So R is 32 ticks in a Doppler period, and a faster chain is slowed to that. The 32 is a guess.
 
-The planner's other chains lean towards failure, and all modes share those weights. This chain differs from mode to mode, so it is drawn plainly on top of them, one path at a time. Without drift each layer still has its exact
+The planner's other chains lean towards failure, and all modes share those weights. This chain differs from mode to mode, so it is drawn plainly on top of them. Without drift each layer still has its exact
 failure, and the paths only tell how the layers' failures overlap.
+
+## Speed
+
+These are single runs on a busy machine, in CPU time. The crowd has 40,000 seats in a file, four modes, three layers and 600 slots.
+
+The planner first drew each path by the phones' function, which took 91% of its time. Now 64 paths share their ticks' times, and 512 compare their numbers with their own limits digit by digit.
+One clock for all 512 was not built: a long gap between two ticks would lengthen every fade of the batch together.
+
+| `plan`, in seconds | Path by path | Side by side | And tables from the mean over the drift |
+|---|---|---|---|
+| 2 Hz | 53 | | 1.5 |
+| 2 Hz, 3 dB of drift | | | 8.6 |
+| The same with sizes that vary by 0.3 | | | 16 |
+| The same, steady, at `plan_for = 0.9999` | | | 67 |
+| 10 Hz, 3 dB of drift | | 23 | 13 |
+
+With drift, most of what remains is the certificate's plain sample. Paths that lean towards a low drift should cut that, and were not built.
+
+A phone first drew every tick in the order of time. Now each cell of four ticks gives them by rising number, and the first mostly shows that no fade begins there. For three modes, 3 Mbit/s and blocks of 1.75 s, in microseconds an outcome:
+
+| Channel | Drawing, before | Drawing, now | All, before | All, now |
+|---|---|---|---|---|
+| `loss` and `burst_ms` | | | 6.8 | 7.0 |
+| SINR, no fading | 0.8 | 1.0 | 5.7 | 6.6 |
+| 2 Hz | 6.4 | 2.8 | 13.6 | 11.0 |
+| 10 Hz | 28 | 10 | 36 | 18 |
 
 ## Thresholds and logs
 

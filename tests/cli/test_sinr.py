@@ -45,6 +45,8 @@ def test_phones_fail_as_often_as_planned(layercast: Program, stand: Path, drift_
         f"group.stand.drift_db={drift_db}",
         "group.stand.sinr_db=14",
         "group.stand.target_layer=2",
+        "promise=0.95",
+        "plan_for=0.96",
         "coding.packets=[26,24]",
         'coding.mode=["sturdy","fast"]',
     ]

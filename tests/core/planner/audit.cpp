@@ -117,6 +117,8 @@ Group all_at(Group group, double place) {
       },
       group.loss.process);
   for (ModeLoss& mode : group.loss.modes) pin(mode.extra);
+  if (std::optional<RadioLink>& radio = group.loss.radio)
+    radio->seats = std::make_shared<const SeatMap>(SeatMap{.sinr_db = {radio->seats->at(place)}});
   return group;
 }
 

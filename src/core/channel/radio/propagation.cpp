@@ -52,6 +52,18 @@ PoissonRace race(double y, double k) {
   return sum;
 }
 
+struct Fades {
+  double share = 0;
+  double per_period = 0;
+};
+
+// Rice's distribution and level-crossing rate, at so many dB below the mean.
+Fades fades_below(double depth_db, double k) {
+  const double level = (k + 1) * portable_exp(-depth_db * std::numbers::ln10 / 10);
+  const PoissonRace odds = race(level, k);
+  return {odds.wins, std::sqrt(2 * std::numbers::pi * level) * odds.ties};
+}
+
 // The inverse of the distribution of a drift's steps.
 class GaussianSteps {
  public:
@@ -84,27 +96,39 @@ class GaussianSteps {
 }  // namespace
 
 int SlowDrift::draw_step(Random& random) {
-  static const GaussianSteps kSteps;
-  return kSteps.at(random.uniform());
+  static const GaussianSteps steps;
+  return steps.at(random.uniform());
 }
 
 double Fading::ticks_per_ms() const { return 32 * periods_per_ms(*this); }
 
-// Rice's distribution and level-crossing rate, at the SINR for a BLER of a half.
+// A fade lies below the SINR for a BLER of a half.
 TwoStateChain Fading::chain_at(double margin_db) const {
-  const double level =
-      (rician_k + 1) * portable_exp(-(margin_db + kToHalfDb) * std::numbers::ln10 / 10);
-  const PoissonRace odds = race(level, rician_k);
+  // The BLER curve blurs that threshold as much as fading of this factor would.
+  constexpr double kCurveAsRicianK = 800;
+  constexpr double kRareInPeriod = 0.05;
+  const double k = rician_k / (1 + rician_k / kCurveAsRicianK);
+  const Fades fades = fades_below(margin_db + kToHalfDb, k);
   TwoStateChain chain{.clock = TwoStateChain::Clock::kMilliseconds,
-                      .bad_share = odds.wins,
+                      .bad_share = fades.share,
                       .forget_rate = ticks_per_ms()};
-  if (std::min(odds.wins, 1 - odds.wins) < kNever) {
-    chain.bad_share = std::floor(odds.wins + 0.5);
+  if (std::min(fades.share, 1 - fades.share) < kNever) {
+    chain.bad_share = std::floor(fades.share + 0.5);
     return chain;
   }
-  const double crossings =
-      periods_per_ms(*this) * std::sqrt(2 * std::numbers::pi * level) * odds.ties;
-  chain.forget_rate = std::min(chain.forget_rate, crossings / (odds.wins * (1 - odds.wins)));
+  const double crossings = periods_per_ms(*this) * fades.per_period;
+  chain.forget_rate = std::min(chain.forget_rate, crossings / (fades.share * (1 - fades.share)));
+
+  // A slowed chain has fewer fades, so a layer with nothing to spare would meet none too often.
+  // Rare ones therefore begin as often as the BLER truly passes 10%, and keep their length.
+  const double rare = kRareInPeriod * periods_per_ms(*this);
+  const double slowed = chain.forget_rate * chain.bad_share;
+  if (slowed >= rare) return chain;
+  const Fades shallow = fades_below(margin_db, k);
+  const double begins =
+      std::clamp(doppler_hz / 1000 * shallow.per_period / (1 - shallow.share), slowed, rare);
+  chain.forget_rate = std::min(chain.forget_rate - slowed + begins, ticks_per_ms());
+  chain.bad_share = begins / chain.forget_rate;
   return chain;
 }
 

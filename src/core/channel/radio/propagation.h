@@ -20,8 +20,8 @@ struct Fading {
   // a 32nd of the Doppler period, and leaves their share of the time as it is.
   double ticks_per_ms() const;
 
-  // It has the true share of time below the mode's threshold, and the true rate of crossings. With
-  // a lower margin it turns bad no later, and good no sooner.
+  // It has the true share of time below the mode's threshold, and the true rate of crossings, but
+  // more where fades are rare. With a lower margin it turns bad no later, and good no sooner.
   TwoStateChain chain_at(double margin_db) const;
 
   double doppler_hz = 0;

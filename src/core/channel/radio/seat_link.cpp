@@ -4,6 +4,8 @@
 #include <bit>
 #include <cmath>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "core/channel/slot_bits.h"
 
@@ -14,64 +16,74 @@ namespace {
 enum LinkFork : std::uint8_t { kDriftPhase, kSpells, kTicks, kBlockErrors };
 
 // Time is cut into cells with a stream each, also before the run. So the state at any moment needs
-// only the few cells back to the last tick that settled it.
+// only the few cells back to the last tick that settled it. A cell gives its ticks by rising
+// number, so the first mostly shows that no fade begins there.
 class FadeClock {
  public:
   FadeClock(TickLimits limits, double tick_ms, const Random& random)
-      : random_(random), tick_ms_(tick_ms), limits_(limits) {}
+      : random_(random), cell_ms_(kTicksInCell * tick_ms), limits_(limits) {}
 
   // Calls `fade(begin, end)` until it has covered the bad times from `from` to `to`, both included.
   // Some may lie outside.
-  void walk(double from, double to, const auto& fade) const {
-    auto cell = static_cast<std::int64_t>(from / start_of(1));
-    if (start_of(cell) > from) --cell;
+  void walk(double from, double to, const auto& fade) {
+    auto cell = static_cast<std::int64_t>(from / cell_ms_);
+    if (time_in(cell, 0) > from) --cell;
     bool bad = is_bad_before(cell);
     double since = from - 1;
-    for (; start_of(cell) <= to; ++cell) {
-      for_each_tick(cell, [&](double time, bool turns_bad) {
-        if (turns_bad == bad) return;
+    for (; time_in(cell, 0) <= to; ++cell) {
+      if (Random first = stream_of(cell); !bad && step_up(first) >= limits_.bad_below) continue;
+      find_ticks(cell);
+      for (const auto [time, turns_bad] : ticks_) {
+        if (turns_bad == bad) continue;
         if (bad) fade(since, time);
         bad = turns_bad;
         since = time;
-      });
+      }
     }
     if (bad) fade(since, to + 1);
   }
 
  private:
-  static constexpr double kTicksInCell = 8;
+  static constexpr double kTicksInCell = 4;
 
-  double start_of(std::int64_t cell) const {
-    return static_cast<double>(cell) * kTicksInCell * tick_ms_;
+  struct SettlingTick {
+    double ms;
+    bool turns_bad;
+  };
+
+  static double step_up(Random& random) { return quick_exponential(random) / kTicksInCell; }
+  Random stream_of(std::int64_t cell) const {
+    return random_.fork(static_cast<std::uint64_t>(cell));
+  }
+  double time_in(std::int64_t cell, double share) const {
+    return (static_cast<double>(cell) + share) * cell_ms_;
   }
 
-  // Only those that settle the state.
-  void for_each_tick(std::int64_t cell, const auto& settle) const {
-    Random random = random_.fork(static_cast<std::uint64_t>(cell));
-    const double end = start_of(cell + 1);
-    double time = start_of(cell) + quick_exponential(random) * tick_ms_;
-    while (time < end) {
-      const double number = random.uniform();
-      if (number < limits_.bad_below || number >= limits_.good_from)
-        settle(time, number < limits_.bad_below);
-      time += quick_exponential(random) * tick_ms_;
+  // Those that settle the state, in the order of time.
+  void find_ticks(std::int64_t cell) {
+    constexpr std::size_t kAmple = 16;
+    ticks_.clear();
+    ticks_.reserve(kAmple);
+    Random random = stream_of(cell);
+    double number = step_up(random);
+    while (number < 1) {
+      const SettlingTick tick{time_in(cell, random.uniform()), number < limits_.bad_below};
+      if (tick.turns_bad || number >= limits_.good_from) ticks_.push_back(tick);
+      number += step_up(random);
     }
+    std::ranges::sort(ticks_, {},
+                      [](const SettlingTick& tick) { return std::pair(tick.ms, tick.turns_bad); });
   }
 
-  bool is_bad_before(std::int64_t cell) const {
-    bool bad = false;
-    bool is_settled = false;
-    const auto settle = [&](double /*time*/, bool turns_bad) {
-      bad = turns_bad;
-      is_settled = true;
-    };
-    while (!is_settled) for_each_tick(--cell, settle);
-    return bad;
+  bool is_bad_before(std::int64_t cell) {
+    for (ticks_.clear(); ticks_.empty();) find_ticks(--cell);
+    return ticks_.back().turns_bad;
   }
 
   Random random_;
-  double tick_ms_;
+  double cell_ms_;
   TickLimits limits_;
+  std::vector<SettlingTick> ticks_;
 };
 
 }  // namespace
@@ -119,7 +131,7 @@ void SeatLink::draw(const Random& random, double start_ms, std::span<const doubl
     if (its.bad_below >= 1) {
       lose(begin, end);
     } else if (const std::optional<double> mean_ms = tick_ms()) {
-      const FadeClock ticks(its, *mean_ms, random.fork(kTicks));
+      FadeClock ticks(its, *mean_ms, random.fork(kTicks));
       const auto fade = [&](double from, double to) {
         const std::uint32_t first = first_past(begin, end, [&](double ms) { return ms < from; });
         lose(first, first_past(first, end, [&](double ms) { return ms < to; }));

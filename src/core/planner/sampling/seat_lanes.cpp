@@ -146,7 +146,10 @@ void SeatLanes::count_ticks(const Random& random) {
     };
     double next_ms = slots_ms_.front() + next_gap();
     for (std::size_t slot = 0; slot < ticks_.size(); ++slot) {
-      for (; next_ms <= slots_ms_[slot]; next_ms += next_gap()) ++ticks;
+      while (next_ms <= slots_ms_[slot]) {
+        ++ticks;
+        next_ms += next_gap();
+      }
       ticks_[slot][word] = ticks;
     }
   }

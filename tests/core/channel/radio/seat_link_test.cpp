@@ -34,21 +34,23 @@ TEST(FadingChain, HasRicesShareAndLengthOfFades) {
                                                  {4, 6, 2, 0.06849, 135.73},
                                                  {10, 3, 10, 0.09985, 31.53}};
   for (const auto& [k, margin_db, hz, loss, burst_ms] : known) {
-    const TwoStateChain chain = Fading{hz, k}.chain_at(margin_db - 0.26);
+    // Together with the BLER curve, this factor comes to k.
+    const TwoStateChain chain = Fading{hz, k / (1 - k / 800)}.chain_at(margin_db - 0.26);
     EXPECT_NEAR(chain.bad_share, loss, 1e-5);
     EXPECT_NEAR(1 / chain.forget_rate / (1 - chain.bad_share), burst_ms, 0.01);
   }
 }
 
 TEST(FadingChain, ABetterSeatFadesNoOftenerAndNoLonger) {
-  for (const double k : {0.0, 1.0, 10.0, 100.0}) {
-    const Fading fading{2, k};
+  constexpr double kRounding = 1e-12;
+  for (const Fading fading : {Fading{2, 0}, {2, 1}, {2, 10}, {2, 100}, {200, 0}, {200, 10}}) {
     for (int margin_db = -160; margin_db < 160; ++margin_db) {
       const TwoStateChain worse = fading.chain_at(margin_db);
       const TwoStateChain better = fading.chain_at(margin_db + 1);
-      EXPECT_LE(better.forget_rate * better.bad_share, worse.forget_rate * worse.bad_share);
+      EXPECT_LE(better.forget_rate * better.bad_share,
+                worse.forget_rate * worse.bad_share + kRounding);
       EXPECT_GE(better.forget_rate * (1 - better.bad_share),
-                worse.forget_rate * (1 - worse.bad_share));
+                worse.forget_rate * (1 - worse.bad_share) - kRounding);
     }
   }
 }
@@ -79,6 +81,13 @@ TEST(SeatLinks, BlocksThatOverlapMeetTheSameFadesAndDrift) {
     const std::vector<int> block = losses({radio, 1, 0}, 4.0 * first, 4, 500);
     EXPECT_TRUE(std::equal(block.begin(), block.end(), whole.begin() + first)) << first;
   }
+}
+
+// S140
+TEST(SeatLinks, AFadeOutlastsANewDrift) {
+  const RadioLink still = link_with({5}, Fading{0.5});
+  const RadioLink drifting = link_with({5}, Fading{0.5}, {1e-9, 0.1});
+  EXPECT_EQ(losses({drifting, 1, 0}, 0, 20, 2000), losses({still, 1, 0}, 0, 20, 2000));
 }
 
 TEST(SeatLinks, WithoutFadingAModeLosesATenthAtItsThreshold) {

@@ -1,0 +1,26 @@
+# S142: Packets in step with the Doppler period fail oftener than planned
+
+Status: open
+Found by: a reviewer of the SINR channel, who is a model, against true fading.
+
+## How it showed
+
+A layer of 9 source packets had 20 even packets in 2 s, at 10 Hz with k = 4. The plan said that 0.04% of blocks fail, and under true Rice fading 1.1% did.
+Elsewhere up to 6.2% failed where 0.5% was planned. Simulated phones meet the chain, so a rehearsal does not show it.
+
+## Cause
+
+With a line of sight the power follows the scattered field, whose correlation J0 peaks again at each Doppler period and dies away only as a square root. Packets a whole number of periods apart meet every peak.
+A chain has forgotten by then. Without a line of sight the correlation is squared, and at most 0.67% failed.
+
+## Fix
+
+None yet. A slower chain nearly doubled the cost at 2 to 10 Hz and still failed 2.6%: see [sinr.md](../sinr.md). Uneven gaps between a layer's packets should remove the cause, and were not tried.
+
+## Cost
+
+None.
+
+## Test
+
+`tests/cases`, case S142, which is expected to fail.
