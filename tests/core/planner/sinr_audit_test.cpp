@@ -24,6 +24,17 @@ TEST_P(WithSinr, TheBoundHoldsAtEverySeat) {
   EXPECT_THAT(audit_bounds(scenario), ::testing::IsEmpty());
 }
 
+TEST_P(WithSinr, AboutAsManyRunsBreakAsTheRiskSays) {
+  const RadioLink radio = link_with({10}, Fading{5}, {GetParam(), 10});
+  Scenario scenario = one_group({20}, {.radio = radio}, 1);
+  scenario.modes = {{.name = "only", .packet_bytes = 16, .sinr_db = radio.thresholds_db[0]}};
+  scenario.spread_ms = 0;
+  scenario.segments = 40;
+  scenario.groups[0].phones = 20;
+  scenario.budget = min_budget(scenario).value();
+  EXPECT_THAT(audit_risk(scenario), ::testing::IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Audit, WithSinr, ::testing::Values(0, 2));
 
 }  // namespace
