@@ -10,6 +10,7 @@ to failing. So we asked of each planted bug what makes the judge object, and cou
 | Bug | Why it shows | Counted |
 |---|---|---|
 | `head-start-costs-the-lead` | Every block is 0.28 s late | 15 of 15 blocks |
+| `unchecked-datagram` | [Forgeries now overtake their originals](bugs/S102-forgeries-seldom-came-first.md) | 215 bundles or more in six trials, and 2 before |
 | `released-early` | A look at the ring must end within 4 ms. Each of six segments is a try. | 5 of 6 segments |
 | `doubt-costs-decoding` | A look must be under 60 ms late, at one of three segments | 3 of 3 |
 | `late-called-on-time` | A receiver must decode within 80 ms of waking, after one of three pauses | 3 of 3 |
@@ -19,6 +20,7 @@ to failing. So we asked of each planted bug what makes the judge object, and cou
 | `dead-collectors-prove-a-cut` | One block is dry for at most 0.35 s after the collectors return, where 1 s is allowed. The next is a race, and is not needed. | 2 or 3 blocks |
 | `gone-although-heard` | Faults that last for whole segments, as in the rows below | 7 segments |
 | `forgotten-plan` | | 6 |
+| `acknowledged-before-sync` | | 3 losses of power |
 | `brief-pause-excuses-slots`, `absent-from-silence`, `claim-from-silence` | | 3 each |
 | `neighbour-proves-a-cut` | | 4 |
 | `lost-reports-called-down`, `hanging-disk-believed` | | 7 each |
@@ -38,6 +40,7 @@ Most schedules hold a fault for several segments beyond the lead. These are the 
 | `starved_host` | All of seven segments were missed |
 | `towers_pause_past_the_lead` | The pause may begin 0.3 s late |
 | `cohorts_stopped` | All 40 stops found a receiver at work, and 8 are enough |
+| `hosts_lost_for_good` | 4% of the present outcomes were in doubt, and `kept` allows 10% |
 | M600 | Its layout is refused by constants, whatever the machine's speed |
 | B24, B100 | 3.1 s where 2 are needed, and 3.1 s where 8 are allowed |
 

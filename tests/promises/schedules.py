@@ -707,6 +707,14 @@ SCHEDULES = {
         conditions=Conditions(reordering=0.2),
         by_datagrams=True,
     ),
+    # The forger is not delayed, so a forgery overtakes the datagram that these nodes sent.
+    "forgeries_come_first": Schedule(
+        10,
+        on((*TOWERS, "host-1"), Kind.STRANGER, 0, 9),
+        must_see=[FORGED, REFUSED],
+        hosts=3,
+        conditions=Conditions(delay_ms=20),
+    ),
     # In each of these a fault of the back end breaks the promise, and small faults join it.
     "brief_pause_while_towers_stand_still": _unexcused(
         9, on(TOWERS, Kind.PAUSE, 1.3, 5.3) + on(THREE_HOSTS, Kind.PAUSE, 3.7, 3.95), "off_air"

@@ -151,7 +151,7 @@ BUGS = {
         ),
         Bug(
             "unchecked-datagram",
-            "forged_datagrams",
+            "forgeries_come_first",
             Rule.STRANGERS,
             "net",
             "Datagram.DamagedForgedAndReflectedDatagramsAreRefusedAndDoNoHarm",
