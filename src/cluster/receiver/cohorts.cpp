@@ -1,22 +1,37 @@
 #include "cluster/receiver/cohorts.h"
 
 #include <algorithm>
+#include <array>
 #include <numbers>
 #include <numeric>
+#include <utility>
 
 #include "core/base/random.h"
 
 namespace layercast::inline receiver {
 namespace {
 
-// Steps of the golden ratio leave the most even gaps (Knuth, volume 3, section 6.4).
-std::uint32_t stride_among(std::uint32_t places) {
-  auto stride = static_cast<std::uint32_t>(places / std::numbers::phi);
-  while (std::gcd(stride, places) != 1) ++stride;
-  return stride;
+// Of the continued fraction. The lower it is, the more evenly the multiples of a / b lie.
+std::uint32_t sum_of_quotients(std::uint32_t a, std::uint32_t b) {
+  std::uint32_t sum = 0;
+  for (; a > 0; b = std::exchange(a, b % a)) sum += b / a;
+  return sum;
 }
 
 }  // namespace
+
+// Steps of the golden ratio leave the most even gaps (Knuth, volume 3, section 6.4). But the
+// nearest fraction may be a poor one: 123 / 200 is almost 8 / 13, and so keeps to 13 clumps.
+std::uint32_t stride_among(std::uint32_t places) {
+  std::array<std::uint32_t, 8> strides{};
+  auto next = static_cast<std::uint32_t>(places / std::numbers::phi);
+  for (std::uint32_t& stride : strides) {
+    while (std::gcd(next, places) != 1) ++next;
+    stride = next++ % std::max(places, 1U);
+  }
+  return std::ranges::min(strides, {},
+                          [&](std::uint32_t stride) { return sum_of_quotients(stride, places); });
+}
 
 Pass::Pass(const PhoneShare& share, std::uint32_t segment)
     : segment_(segment),

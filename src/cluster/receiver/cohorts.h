@@ -10,6 +10,10 @@ namespace layercast::inline receiver {
 
 inline constexpr std::uint32_t kLargestCohort = 64;
 
+// Steps of this size round a circle of places meet each once, and any few in a row lie evenly
+// apart.
+std::uint32_t stride_among(std::uint32_t places);
+
 // Gives each of a receiver's places once. Any stretch of them is spread evenly over all, and so
 // over the groups. Under overload the last go unplayed, so each segment starts elsewhere.
 class Pass {

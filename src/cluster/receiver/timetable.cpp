@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/receiver/cohorts.h"
 #include "core/base/random.h"
 
 namespace layercast::inline receiver {
@@ -36,7 +37,7 @@ Duration wave_delay(const Scenario& scenario, std::uint32_t waves, std::uint32_t
   // The rest of a frame's time is slack, as it is when a run is sized.
   const Duration all_waves = scenario.times().frame_length() * 4 / 5;
   const std::uint32_t first = Random(Stream::kPlayingOrder, {segment}).below(waves);
-  return all_waves / waves * ((number + first) % waves);
+  return all_waves / waves * ((std::uint64_t{number} * stride_among(waves) + first) % waves);
 }
 
 }  // namespace layercast::inline receiver

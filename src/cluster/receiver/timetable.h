@@ -39,7 +39,8 @@ Interval turn_of(const Scenario& scenario, std::uint32_t segment);
 std::uint32_t waves_for(const Scenario& scenario, std::uint32_t receivers, double cores);
 
 // From a block's opening until the wave of the receiver with this number in the run. Each segment
-// begins with another wave.
+// begins with another wave. Neighbours hold phones of one group, which may all be dear, so their
+// waves lie far apart.
 Duration wave_delay(const Scenario& scenario, std::uint32_t waves, std::uint32_t number,
                     std::uint32_t segment);
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -65,6 +66,17 @@ TEST(Timetable, WavesAreEvenAndNoReceiverIsAlwaysLast) {
   }
   EXPECT_EQ(receivers, (std::map<Duration, int>{{0ms, 10}, {200ms, 10}, {400ms, 10}, {600ms, 10}}));
   EXPECT_EQ(of_one.size(), 4);
+}
+
+TEST(Timetable, TheReceiversOfOneGroupDoNotFollowEachOther) {
+  for (const std::uint32_t waves : {40, 200, 401, 5000}) {
+    std::set<Duration> delays;
+    for (std::uint32_t number = 0; number < waves / 10; ++number)
+      delays.insert(wave_delay({}, waves, number, 7));
+    EXPECT_EQ(delays.size(), waves / 10);
+    const auto are_near = [&](Duration a, Duration b) { return b - a < 3 * (800'000us / waves); };
+    EXPECT_EQ(std::ranges::adjacent_find(delays, are_near), delays.end()) << waves;
+  }
 }
 
 TEST(Timetable, BetweenADeadlineAndTheNextTurnNobodyIsNeeded) {
