@@ -89,8 +89,7 @@ TEST_F(VerdictTest, TheHeadlineSaysWhenAFaultMayHaveEndedEarly) {
 TEST_F(VerdictTest, NorDoesItVouchForFaultsWithoutTheOperatorsLog) {
   RunSettings settings = two_hosts(8, 5);
   for (const double at_s : {1, 60}) {
-    settings.scenario.faults.push_back(
-        {FaultKind::kPause, "host-1", at_s, 1});
+    settings.scenario.faults.push_back({FaultKind::kPause, "host-1", at_s, 1});
   }
   begin(settings);
   std::filesystem::remove(run->directory().path() / "log.json");
