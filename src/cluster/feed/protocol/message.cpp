@@ -59,8 +59,11 @@ struct Writer {
     body.set_asked_ns(answer.asked.time_since_epoch().count());
     body.set_at_least_ns(answer.at_least.count());
     body.set_at_most_ns(answer.at_most.count());
-    for (const auto& [run, ahead] : answer.earlier)
-      (*body.mutable_earlier_ns())[run] = ahead.count();
+    for (const auto& [run, ahead] : answer.earlier) {
+      wire::FeedTimeAnswer::Earlier& earlier = *body.add_earlier();
+      earlier.set_run(run);
+      earlier.set_ahead_ns(ahead.count());
+    }
     if (answer.lapse) {
       body.mutable_lapse()->set_from_ns(answer.lapse->from.count());
       body.mutable_lapse()->set_to_ns(answer.lapse->to.count());
@@ -104,8 +107,9 @@ TimeAnswer read(const wire::FeedTimeAnswer& body) {
   require(body.at_least_ns() <= body.at_most_ns(), "has crossed bounds");
   TimeAnswer answer{Instant(read_time(body.asked_ns())), read_time(body.at_least_ns()),
                     read_time(body.at_most_ns())};
-  require(body.earlier_ns().size() <= kEarlierRunsKept, "names too many runs");
-  for (const auto& [run, ahead] : body.earlier_ns()) answer.earlier[run] = read_time(ahead);
+  for (const wire::FeedTimeAnswer::Earlier& earlier : body.earlier())
+    answer.earlier[earlier.run()] = read_time(earlier.ahead_ns());
+  require(answer.earlier.size() <= kEarlierRunsKept, "names too many runs");
   if (body.has_lapse()) {
     answer.lapse = {read_time(body.lapse().from_ns()), read_time(body.lapse().to_ns())};
   }
