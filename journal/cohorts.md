@@ -108,8 +108,20 @@ On all 32 vCPUs, in 970 slots with a spread of 950, forced:
 
 The second row took 332 s of CPU in all its processes, and so did `simulate`. `perf` gave receivers 96%, and etcd 0.5%. Planning, sizing, towers, hosts,
 collectors and the verdict shared 3.4%. So the limit is the phone's own work, at about 40 µs: 32% of all time is the hash, 29% XORs and 10% dense rows.
-A million phones need about 24 µs, which this CPU does not reach. We have no quiet run with GFNI, on football, or with the live page open.
+A million phones need about 24 µs, which this CPU does not reach. We have no run with the live page open.
 
 We had expected other nodes to push a receiver aside for its margin. No cohort that counted took over 34 ms of its 50. The slowest receiver reaches the deadline first, while the median phone
 is done in under half of the time. Two receivers to a core let the kernel even that out, as in [the first million](million.md), and they also use the two spare cores. But they
 doubled the longest cohort, and the gain lies beyond what sizing accepts, so the default stays at one.
+
+### With GFNI
+
+One forced run of each at 9133243, with a spread of 950 and 30 receivers, on 32 quiet vCPUs of Zen 5:
+
+| Scenario | Phones | Segments | Missed | µs an outcome | `--fit` advises |
+|---|---|---|---|---|---|
+| Kestrel Arena in 970 slots | 1,000,000 | 20 | 5.8%, throughout | 29.2 | 470,000 |
+| Football in 2,600 slots | 600,000 | 30 | 0.22%, all in one segment | 22.8, and 63 in the dearest segment by sizing's trial | 220,000 |
+
+Both goals are missed. With the other vCPUs idle, a Kestrel phone takes 18.6 µs in `simulate`. The hash has 25% of that, and XORs 29%. Filling the machine makes each vCPU 1.6 times as slow, as if two shared a core.
+So 30 receivers end near 950,000 phones with no slack. Football's mean would fit, and its peaks do not.

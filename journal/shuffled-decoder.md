@@ -96,6 +96,25 @@ There is no cliff. Microseconds for each Mbit decoded, as medians of three, with
 | Capped ladder | 9.7 | 9.8 | 8.7 | 8.5 | 9.2 | 8.6 |
 | Football | 8.3 | 7.9 | 8.2 | 7.7 | 8.5 | 7.5 |
 
+### At the new default spread
+
+Each version now runs at 0.5% above its own smallest budget, so ours has up to 5.6% fewer slots, and its phones have fewer rows to spare. These are three alternating runs on Zen 3.
+The first pair has 60,000 and 400,000 outcomes, and the second 200,000 and 1,000,000.
+
+| Work | Slots | 5ec6ec6 | 5840de1 | d69b66c, one grade for all layers | 5840de1 again |
+|---|---|---|---|---|---|
+| Kestrel Arena | 1,028 to 970 | 60.1, 69.3, 63.7 | 34.9, 32.1, 31.9 | 32.4, 31.2, 29.8 | 36.4, 38.2, 32.8 |
+| Tight cell | 729 to 720 | 32.7, 40.3, 34.0 | 36.1, 33.4, 38.3 | 48.9, 50.2, 46.6 | 37.8, 34.8, 34.1 |
+| Measured venue | 298 to 301 | 27.9, 35.3, 29.2 | 5.5, 5.1, 6.1 | 6.6, 5.5, 5.5 | 8.9, 5.9, 5.9 |
+| Capped ladder | 1,192 to 1,125 | 277, 274, 288 | 28.5, 25.7, 30.3 | 27.3, 33.2, 27.9 | 27.1, 30.8, 27.7 |
+| Football | 2,058 to 1,946 | 366, 357, 381 | 28.5, 23.6, 27.5 | 27.2, 27.0, 26.4 | 25.7, 27.2, 24.6 |
+| Geometric mean | | 88.8, 99.3, 93.0 | 22.4, 20.1, 22.8 | 23.9, 23.9, 22.4 | 24.3, 23.1, 21.4 |
+
+- **The mean is now 4.2 times as fast, and football 13.3 times. Both miss their goals.** The worst pairs are 4.0 and 12.8. We keep the spread, since air time comes first.
+- The tight cell is no faster than in 0.5.0.
+- A grade for each layer saves the tight cell 29%. We expected as much in Kestrel Arena from its multiply-adds near the smallest budget. At 970 slots it is 10 to 22% dearer instead,
+  for 0.3% more bitrate. Other changes of the search lie between those two commits, and we have not told them apart.
+
 ### With GFNI
 
 One run of each at 0f2c5f4 on Zen 5, side by side. That machine was not steady: within a minute, one program took both 17.6 and 27.9. So these neither prove nor refute a goal.
