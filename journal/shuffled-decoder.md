@@ -113,7 +113,8 @@ The first pair has 60,000 and 400,000 outcomes, and the second 200,000 and 1,000
 - **The mean is now 4.2 times as fast, and football 13.3 times. Both miss their goals.** The worst pairs are 4.0 and 12.8. We keep the spread, since air time comes first.
 - The tight cell is no faster than in 0.5.0.
 - A grade for each layer saves the tight cell 29%. We expected as much in Kestrel Arena from its multiply-adds near the smallest budget. At 970 slots it is 10 to 22% dearer instead,
-  for 0.3% more bitrate. Other changes of the search lie between those two commits, and we have not told them apart.
+  since its base layer now has 169 dense packets for 170 shuffled ones. That packet is worth 0.3% of the bitrate, which is more than the code may cost ([S251](bugs/S251-a-packet-for-an-unused-margin.md)).
+  At 965, 967, 975, 985 and 1,000 slots all layers are shuffled. At 967 that leaves it 0.32% poorer than 5ec6ec6, for a goal of 0.25%.
 
 ### With GFNI
 
