@@ -121,6 +121,20 @@ std::uint32_t budgets_to_check(const Policy& policy) {
   return causes == 3 ? 12 : causes == 2 ? 3 : 0;
 }
 
+// The whole run's, from the estimate for the segment that leads, if one does.
+SmallestBudget led_by(const Policy& leader, const BudgetRequest& request) {
+  if (!leader.only) return certified_budget(leader, 1, request);
+
+  // The prices know better than the first guess which segment that is.
+  const Policy all = leader.for_all();
+  std::optional<Policy> policy = leader;
+  if (const LayerSizes cover = all.cover_of(neediest_under(all).sizes); cover != leader.only->sizes)
+    policy = estimated_budget(all.for_only(cover), true);
+  const SmallestBudget alone = policy ? certified_budget(*policy, 1, request) : SmallestBudget{all};
+  if (!alone.certified) return {all};
+  return certified_budget(alone.policy.for_all(), alone.policy.budget, request);
+}
+
 // Where each segment must keep the promises, the neediest leads, and the others then follow.
 SmallestBudget search_from(const Problem& problem, const SlotOrder& order,
                            const BudgetRequest& request) {
@@ -143,18 +157,17 @@ SmallestBudget search_from(const Problem& problem, const SlotOrder& order,
       !first.terms.empty())
     policy = estimated_budget(policy->with_allowed(allowed_by_risk(*policy)), true);
   if (!policy || !may_match(policy->budget, request.most, kMostFromOrder)) return {first};
-  policy = without_slack_promises(*policy);
-  if (problem.has_fades() && request.goal == Goal::kPromises)
-    policy = with_best_order(*policy, !request.fixed.edge_percent);
-  if (!policy->only) return certified_budget(*policy, 1, request);
+  const Policy even = without_slack_promises(*policy);
+  const bool has_order = problem.has_fades() && request.goal == Goal::kPromises;
+  const Policy fitted = has_order ? with_best_order(even, !request.fixed.edge_percent) : even;
+  SmallestBudget found = led_by(fitted, request);
 
-  // The prices know better than the first guess which segment that is.
-  const Policy all = policy->for_all();
-  if (const LayerSizes cover = all.cover_of(neediest_under(all).sizes); cover != leader.only->sizes)
-    policy = estimated_budget(all.for_only(cover), true);
-  const SmallestBudget alone = policy ? certified_budget(*policy, 1, request) : SmallestBudget{all};
-  if (!alone.certified) return {all};
-  return certified_budget(alone.policy.for_all(), alone.policy.budget, request);
+  // An order that suits the leader may crowd a layer of another segment into one stretch of time.
+  BudgetRequest to_beat = request;
+  to_beat.most = std::min(request.most, found.slots().value_or(~0U) - 1);
+  if (!even.only || fitted.tables == even.tables || even.budget > to_beat.most) return found;
+  const SmallestBudget plain = led_by(even, to_beat);
+  return plain.certified ? plain : found;
 }
 
 // With fewer, some promise would fail in this mode however the losses fall (Markov's inequality).

@@ -66,6 +66,17 @@ TEST(EachSegment, KeepsThePromisesInTheSlotsOfALargerOne) {
   expect_each_segment_keeps_promises(scenario);
 }
 
+TEST(EachSegment, SegmentsOfOtherShapesNeedNoMoreTogetherThanAlone) {
+  Scenario scenario = one_group({88, 1, 1}, fades(0.15, 80), 1);
+  scenario.groups.insert(scenario.groups.begin(), {"far", 0, 10'000, 1, 1, fades(0.3, 20)});
+  scenario.groups[1].first_phone = 10'000;
+  scenario.spread_ms = 0;
+  scenario.video.sizes.push_back({16, 88 * 16, 16});
+  scenario.video.sizes.push_back({42 * 16, 32 * 16, 15 * 16});
+  // Each of the three needs about 220 slots by itself.
+  EXPECT_LE(min_budget(scenario).value(), 230U);
+}
+
 TEST(EachSegment, HasACoverThatIsNoSmallerAndIsEmptyInTheSameLayers) {
   Scenario scenario = one_group({40, 80, 160}, independent(0.1), 1000);
   scenario.segments = 3000;
