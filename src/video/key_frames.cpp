@@ -35,12 +35,23 @@ struct TrackTimes {
   double length_s() const { return last_s + frame_s; }
 };
 
-TrackTimes times_of(const VideoTrack& track) {
-  std::vector<double> shown;
+// Empty if there is none. However frames are reordered, a key frame is shown after all that were
+// decoded before it.
+std::string fault_of_clock(const VideoTrack& track) {
+  double latest_s = -std::numeric_limits<double>::infinity();
   for (const CodedFrame& frame : track.frames) {
-    if (!frame.time_s) return {};
-    shown.push_back(*frame.time_s);
+    if (!frame.time_s) return "does not say when its frames are shown";
+    if (frame.is_key && *frame.time_s < latest_s)
+      return fmt::format("has times that jump back from {:g} s to {:g} s", latest_s, *frame.time_s);
+    latest_s = std::max(latest_s, *frame.time_s);
   }
+  return "";
+}
+
+TrackTimes times_of(const VideoTrack& track) {
+  if (!fault_of_clock(track).empty()) return {};
+  std::vector<double> shown(track.frames.size());
+  std::ranges::transform(track.frames, shown.begin(), [](const auto& one) { return *one.time_s; });
   std::vector<double> sorted = shown;
   std::ranges::sort(sorted);
   TrackTimes times{.last_s = sorted.back() - sorted.front()};
@@ -76,6 +87,7 @@ SegmentCuts cuts_of(const TrackTimes& times, double segment_s) {
   SegmentCuts cuts;
   for (auto next = times.entries.begin(); next != times.entries.end();) {
     const EntryPoint start = cuts.starts.emplace_back(*next);
+    if (times.length_s() < start.time_s + segment_s + kRoundingS) break;
     const double due_s = static_cast<double>(cuts.starts.size()) * segment_s;
     auto entry = std::exchange(next, times.entries.end());
     while (++entry != times.entries.end() && entry->time_s < start.time_s + 2 * segment_s) {
@@ -105,8 +117,8 @@ class Cutting {
     for (std::size_t track = 0; track < cuts_.size(); ++track) {
       if (cuts_[track].are_all) continue;
       const std::string file = tracks_[track].file.string();
-      if (std::ranges::any_of(tracks_[track].frames, [](const auto& one) { return !one.time_s; }))
-        return file + " does not say when its frames are shown.";
+      if (const std::string fault = fault_of_clock(tracks_[track]); !fault.empty())
+        return fmt::format("{} {}.", file, fault);
       const std::size_t segment = cuts_[track].starts.size();
       return fmt::format("{} has no key frame of a closed GOP at {:g} s, where segment {} begins.",
                          file, static_cast<double>(segment) * segment_s_, segment);

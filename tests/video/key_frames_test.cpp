@@ -40,6 +40,18 @@ TEST(KeyFrames, ThoseOfSceneCutsBeginNoSegment) {
   EXPECT_THAT(starts_of(track_with(60, 25, 1)), ElementsAre(0, 25, 50));
 }
 
+TEST(KeyFrames, TheLastFrameOfAWholeSegmentBeginsNoOther) {
+  EXPECT_THAT(starts_of(track_with(50, 25, 1)), ElementsAre(0, 25));
+  EXPECT_THAT(starts_of(track_with(51, 25, 1)), ElementsAre(0, 25, 50));
+}
+
+TEST(KeyFrames, RecordingsThatWereJoinedWithTheirOwnTimesAreRefused) {
+  VideoTrack track = track_with(100, 25, 25);
+  for (std::size_t frame = 0; frame < 50; ++frame) track.frames[50 + frame] = track.frames[frame];
+  EXPECT_THAT(refusal_of(track), HasSubstr("jump back from 8.96 s to 7 s"));
+  EXPECT_THAT(refusal_of(track), HasSubstr("-b:v 100k"));
+}
+
 TEST(KeyFrames, NtscRatesFitByCountOrByTime) {
   EXPECT_EQ(starts_of(track_with(60'000, kNtscFps, 30)).size(), 2000U);
   VideoTrack by_time = track_with(5990, kNtscFps, 5990);
