@@ -7,9 +7,11 @@
 #include "cli/progress_line.h"
 #include "cli/scenario_options.h"
 #include "cli/table.h"
+#include "core/planner/problem.h"
 #include "core/planner/video/ladder.h"
 #include "core/scenario/wording.h"
 #include "results/export/json.h"
+#include "video/import.h"
 
 namespace layercast::inline cli {
 namespace {
@@ -22,32 +24,43 @@ std::string bits_text(std::uint64_t bits) {
 }
 
 // In any stretch of time, an encoder with a buffer model (VBV) gives at most its buffer and what
-// its rate adds meanwhile. So the two share a segment's bytes.
-std::string encoder_options(std::uint64_t bytes, std::uint32_t segment_ms) {
+// its rate adds meanwhile. So the two share what the container leaves of a segment's bytes.
+std::string encoder_options(std::uint32_t whole, std::uint32_t container,
+                            std::uint32_t segment_ms) {
   constexpr std::uint64_t kBuffersInSegment = 5;
+  if (whole <= container) return whole == 0 ? "empty" : "the container takes it all";
+  const std::uint64_t bytes = whole - container;
   const std::uint64_t buffer = 8 * bytes / kBuffersInSegment;
   const std::uint64_t rate = (8 * bytes - buffer) * 1000 / segment_ms;
   return fmt::format("-maxrate {} -bufsize {}", bits_text(rate), bits_text(buffer));
 }
 
-void print_ladder(const Scenario& scenario, std::uint32_t promised_layers) {
+void print_ladder(const Scenario& scenario, const LayerSizes& container) {
   const LayerSizes& sizes = scenario.video.sizes.front();
   fmt::print("{}: a budget of {} carries up to\n\n  layer_kbps = [{}]\n\n", scenario.name,
              counted(scenario.budget, "slot"), fmt::join(scenario.layer_kbps(), ", "));
   std::vector<Row> rows{{scenario.video.renditions ? "Rendition" : "Layer",
                          "Encoder, for its own bytes", "Bytes in a segment"}};
-  for (const std::uint32_t bytes : sizes) {
-    rows.push_back({std::to_string(rows.size()),
-                    bytes == 0 ? "empty" : encoder_options(bytes, scenario.segment_ms),
-                    with_commas(bytes)});
+  for (std::size_t layer = 0; layer < sizes.size(); ++layer) {
+    rows.push_back({std::to_string(layer + 1),
+                    encoder_options(sizes[layer], container[layer], scenario.segment_ms),
+                    with_commas(sizes[layer])});
   }
   print_table(rows, 2);
   fmt::print(
       "\nThese limits are for every segment, and not for the mean. They keep plan_for and no "
-      "more:\n`layercast plan` gives the risk that is left.\n");
-  if (promised_layers < sizes.size()) {
-    fmt::print("Nobody is promised a {} above {}, so those may not be sent.\n",
-               scenario.video.noun(), promised_layers);
+      "more:\n`layercast plan` gives the risk that is left.\n"
+      "x264 and x265 keep to these options. libvpx does not, so check any other encoder's "
+      "sizes.\n");
+  if (std::ranges::max(container) > 0) {
+    fmt::print("They leave {} bytes for the container, as in the first segment.\n",
+               fmt::join(container, " / "));
+  }
+  const Problem problem(scenario);
+  for (std::size_t layer = 0; layer < sizes.size(); ++layer) {
+    if (problem.is_promised(layer)) continue;
+    fmt::print("Nobody is promised {} {}, so these bitrates leave no slots for it.\n",
+               scenario.video.noun(), layer + 1);
   }
 }
 
@@ -61,7 +74,8 @@ class LadderCommand : public Command {
   ExitStatus run() override {
     if (scenario_.request().best_effort)
       throw BadInput("--best-effort does not apply: a ladder always keeps the promises");
-    Scenario scenario = at_mean_sizes(scenario_.load());
+    const Scenario given = scenario_.load();
+    Scenario scenario = at_mean_sizes(given);
     LayerSizes& sizes = scenario.video.sizes.front();
     const std::uint32_t promised =
         std::ranges::max(scenario.groups, {}, &Group::target_layer).target_layer;
@@ -82,7 +96,7 @@ class LadderCommand : public Command {
                       {"layer_bytes", or_null(highest)}};
       fmt::print("{}\n", json_text(json));
     } else if (highest) {
-      print_ladder(scenario, promised);
+      print_ladder(scenario, container_bytes(given.video));
     }
     return highest ? ExitStatus::kSuccess : ExitStatus::kBudgetTooSmall;
   }

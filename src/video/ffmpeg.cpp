@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "core/scenario/wording.h"
@@ -36,16 +38,28 @@ std::string run_tool(const std::string& name, const Path& file, Launch launch) {
   throw BadInput(words);
 }
 
+// Such as 30000/1001 or 64:45, or else 0.
+double ratio_of(const nlohmann::json& stream, const char* key) {
+  const std::string ratio = stream.value(key, "");
+  const std::size_t sign = ratio.find_first_of("/:");
+  const double above = to_number<double>(ratio.substr(0, sign)).value_or(0);
+  const double below = to_number<double>(ratio.substr(sign + 1)).value_or(0);
+  return below > 0 ? above / below : 0;
+}
+
+std::uint32_t shown_width(const nlohmann::json& stream) {
+  constexpr double kMostStretch = 4;
+  const double aspect = ratio_of(stream, "sample_aspect_ratio");
+  const double stretch = aspect > 0 ? std::clamp(aspect, 1 / kMostStretch, kMostStretch) : 1;
+  return static_cast<std::uint32_t>(std::llround(stream.value("width", 0U) * stretch));
+}
+
 // With a variable rate, the one that all frames' times fit may be that of the container's clock.
 double frame_rate_of(const nlohmann::json& stream) {
   constexpr double kHighest = 240;
   constexpr double kUsual = 30;
   for (const char* key : {"r_frame_rate", "avg_frame_rate"}) {
-    const std::string ratio = stream.value(key, "");
-    const std::size_t slash = ratio.find('/');
-    const double frames = to_number<double>(ratio.substr(0, slash)).value_or(0);
-    const double seconds = to_number<double>(ratio.substr(slash + 1)).value_or(0);
-    if (frames > 0 && frames <= kHighest * seconds) return frames / seconds;
+    if (const double rate = ratio_of(stream, key); rate > 0 && rate <= kHighest) return rate;
   }
   return kUsual;
 }
@@ -55,8 +69,8 @@ double frame_rate_of(const nlohmann::json& stream) {
 VideoTrack probe_video(const Path& file) {
   const MemoryFile answer;
   constexpr const char* kEntries =
-      "stream=codec_name,width,height,r_frame_rate,avg_frame_rate:stream_side_data=rotation:"
-      "packet=pts_time,size,flags";
+      "stream=codec_name,width,height,sample_aspect_ratio,r_frame_rate,avg_frame_rate:"
+      "stream_side_data=rotation:packet=pts_time,size,flags";
   const std::string errors =
       run_tool("ffprobe", file,
                {.arguments = {"-select_streams", "V:0", "-show_entries", kEntries, "-of",
@@ -74,7 +88,7 @@ VideoTrack probe_video(const Path& file) {
   const nlohmann::json& stream = found["streams"].front();
   VideoTrack track{.file = file,
                    .codec = stream.value("codec_name", "unknown"),
-                   .width = stream.value("width", 0U),
+                   .width = shown_width(stream),
                    .height = stream.value("height", 0U),
                    .frames_per_s = frame_rate_of(stream)};
   for (const nlohmann::json& more : stream.value("side_data_list", nlohmann::json::array()))

@@ -20,6 +20,7 @@ struct CodedFrame {
 struct VideoTrack {
   Path file;
   std::string codec;
+  // In square pixels.
   std::uint32_t width = 0;
   std::uint32_t height = 0;
   std::uint64_t bytes = 0;

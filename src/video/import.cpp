@@ -7,6 +7,7 @@
 
 #include "core/coding/plan.h"
 #include "core/scenario/limits.h"
+#include "core/scenario/source.h"
 #include "core/scenario/wording.h"
 #include "video/av1_layers.h"
 #include "video/key_frames.h"
@@ -14,6 +15,9 @@
 
 namespace layercast::inline real_video {
 namespace {
+
+constexpr std::string_view kMatroska = ".mkv";
+constexpr std::string_view kMp4 = ".mp4";
 
 // Each layer's file is seg{segment}-L{layer} and a suffix.
 Path piece_in(const Path& folder, const auto& segment, const auto& layer, std::string_view suffix) {
@@ -72,7 +76,7 @@ std::string sizes_csv(const Video& video) {
 // Matroska is leaner than MP4, but FFmpeg 5 does not store in it how to turn the picture.
 std::string_view suffix_for(const std::vector<VideoTrack>& tracks) {
   if (tracks.size() == 1 && tracks.front().codec == "av1") return kAv1LayerSuffix;
-  return std::ranges::any_of(tracks, &VideoTrack::degrees) ? ".mp4" : ".mkv";
+  return std::ranges::any_of(tracks, &VideoTrack::degrees) ? kMp4 : kMatroska;
 }
 
 Scenario write_import(const std::vector<VideoTrack>& tracks,
@@ -124,6 +128,19 @@ ImportedVideo import_video(const std::vector<Path>& inputs, std::uint32_t segmen
     for (const Path& path : ours) std::filesystem::remove_all(path, ignored);
     throw;
   }
+}
+
+LayerSizes container_bytes(const Video& video) {
+  LayerSizes bytes(video.layers());
+  for (std::uint32_t layer = 0; layer < bytes.size() && !video.files.empty(); ++layer) {
+    const Path file = layer_file(video, 0, layer);
+    for (const std::string_view suffix : {kMatroska, kMp4}) {
+      if (!file.string().ends_with(piece_in("files", 0, layer + 1, suffix).string())) continue;
+      const std::uint64_t whole = video.sizes.front()[layer];
+      bytes[layer] = whole - std::min(probe_video(file).bytes, whole);
+    }
+  }
+  return bytes;
 }
 
 }  // namespace layercast::inline real_video

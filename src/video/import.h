@@ -20,4 +20,8 @@ struct ImportedVideo {
 ImportedVideo import_video(const std::vector<Path>& inputs, std::uint32_t segment_ms,
                            const Path& out);
 
+// For each layer of an imported video, what its first segment holds besides the frames: the
+// container and the codec's headers. All 0 for any other video.
+LayerSizes container_bytes(const Video& video);
+
 }  // namespace layercast::inline real_video

@@ -1,6 +1,7 @@
 """Real video goes in through FFmpeg, and what phones decode plays in it."""
 
 import csv
+import re
 import shlex
 import shutil
 import struct
@@ -247,3 +248,24 @@ def test_renditions_must_be_equally_long(layercast: Program, tmp_path: Path) -> 
     videos = clip(tmp_path / "a.mp4"), clip(tmp_path / "b.mp4", seconds=2)
     told = layercast("import", *videos, "--out", tmp_path / "out", status=2).stderr
     assert "equally long" in told
+
+
+def test_wide_pixels_keep_the_shape_of_the_picture(layercast: Program, tmp_path: Path) -> None:
+    layercast("import", clip(tmp_path / "a.mp4", f"{H264} -vf setsar=3/2"), "--out", tmp_path)
+    layercast("simulate", tmp_path / "scenario.toml", "--out", tmp_path / "run")
+    layercast("watch", tmp_path / "run", "--phone", 0, "--out", tmp_path / "seat.mp4")
+    assert probed(tmp_path / "seat.mp4", "stream=width,height") == [192, 64]
+
+
+def test_the_ladder_leaves_room_for_the_container(layercast: Program, tmp_path: Path) -> None:
+    videos = [clip(tmp_path / f"{width}.mp4", width=width) for width in (64, 128, 256)]
+    scenario = layercast.json("import", *videos, "--out", tmp_path)["scenario"]
+    told = layercast("ladder", scenario).stdout
+    assert re.findall(r"Nobody is promised rendition (\d)", told) == ["2"]
+    rows = re.findall(r"(\d) +-maxrate (\d+)k -bufsize (\d+)k +([\d,]+)", told)
+    assert len(rows) == 3
+    for layer, rate, buffer, most in rows:
+        piece = tmp_path / f"files/seg0-L{layer}.mkv"
+        container = piece.stat().st_size - sum(probed(piece, "packet=size"))
+        left = int(most.replace(",", "")) - container - 125 * (int(rate) + int(buffer))
+        assert 0 <= left <= 250
