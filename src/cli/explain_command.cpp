@@ -5,6 +5,7 @@
 #include "core/base/error.h"
 #include "results/export/json.h"
 #include "results/tally/sent_layers.h"
+#include "results/verdict/trimming.h"
 #include "results/verdict/words.h"
 #include "study/simulation/replay.h"
 #include "video/screen.h"
@@ -192,15 +193,15 @@ class ExplainCommand : public Command {
     const Group& group = scenario.groups[scenario.group_of(phone_)];
     if (dump_) dump_layers(scenario.video, replayed, *dump_);
     if (json_) {
-      print_json(scenario.timeline(), group, replayed);
+      print_json(scenario, group, replayed);
     } else {
-      print_text(scenario.video, scenario.timeline(), group, replayed);
+      print_text(scenario, group, replayed);
     }
     return ExitStatus::kSuccess;
   }
 
  private:
-  void print_json(const Timeline& timeline, const Group& group, const Replay& replayed) const {
+  void print_json(const Scenario& scenario, const Group& group, const Replay& replayed) const {
     Json json{{"phone", phone_},
               {"segment", segment_},
               {"group", group.name},
@@ -214,14 +215,17 @@ class ExplainCommand : public Command {
     json["events"] = events_json(replayed);
     json["missing_slots"] = ranges_json(replayed.missing_slots);
     json["late_slots"] = ranges_json(replayed.late_slots);
-    json["block"] = block_json(timeline, replayed);
+    json["block"] = block_json(scenario.timeline(), replayed);
+    json["bytes_kept"] = bytes_kept_in(scenario, segment_);
     fmt::print("{}\n", json_text(json));
   }
 
-  void print_text(const Video& video, const Timeline& timeline, const Group& group,
-                  const Replay& replayed) const {
+  void print_text(const Scenario& scenario, const Group& group, const Replay& replayed) const {
+    const Video& video = scenario.video;
+    const Timeline timeline = scenario.timeline();
     fmt::print("Phone {} of {}, segment {}. Its target is {} {}, and its mean loss {}.\n\n", phone_,
                group.name, segment_, video.noun(), group.target_layer, percent(replayed.mean_loss));
+    fmt::print("{}", cut_text(scenario, segment_));
     if (timeline.span_slots() > timeline.slots()) {
       fmt::print(
           "The segment was on air from {:.3f} s to {:.3f} s, in turn with others, and due at "

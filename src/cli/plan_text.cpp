@@ -398,10 +398,15 @@ std::string headline(const PlanReport& report) {
                      every_group(scenario));
 }
 
-void print_cap(const Cap& cap) {
+void print_cap(const PlanReport& report) {
+  const Cap& cap = *report.cap;
   fmt::print("\nThe encoder's cap: {} in a segment, at {} for each source packet of {} bytes.\n",
              counted(cap.slots, "slot"), fmt::join(cap.slots_per_packet, " / "),
              fmt::join(cap.packet_bytes, " / "));
+  if (report.scenario.video.cap &&
+      report.assessment.peak_budget.value_or(~0U) > report.scenario.budget)
+    fmt::print(
+        "keep_bytes allows no lower cap. This one keeps plan_for only in the peak budget.\n");
 }
 
 }  // namespace
@@ -452,7 +457,7 @@ void print_plan_text(const PlanReport& report) {
   print_headroom(report);
   print_sinr_headroom(report);
   print_video_headroom(report);
-  if (report.cap) print_cap(*report.cap);
+  if (report.cap) print_cap(report);
   if (!report.comparison.empty()) print_comparison(report);
 }
 

@@ -42,6 +42,10 @@ def test_a_refusal_offers_the_cap_and_every_output_says_what_it_cuts(
     assert verdict["verdict"] == "kept" and verdict["trimmed"] == trimmed
     assert all(group["shed"]["segments"] == 0 for group in verdict["groups"])
     assert "The cap cuts 1 of 20 segments" in layercast("report", tmp_path / "run").stdout
+    explain = ("explain", tmp_path / "run", "--phone", 0, "--segment")
+    assert layercast.json(*explain, 7)["bytes_kept"] == pytest.approx(1 - trimmed["worst_cut"])
+    assert "The cap keeps" in layercast(*explain, 7).stdout
+    assert "The cap keeps" not in layercast(*explain, 6).stdout
 
     budgets = ("--vary", "budget=90,200", "--simulate", "--out", tmp_path / "sweep")
     points = layercast.json("sweep", scenario, *CAPPED, *budgets)["points"]
@@ -91,6 +95,7 @@ def test_no_more_is_cut_than_keep_bytes_allows(layercast: Program, tmp_path: Pat
     options = (one_peak(tmp_path), "--set", "video.keep_bytes=0.999")
     assert layercast.json("plan", *options, status=3)["would_fit"]["capped"] is None
     needed = layercast.json("plan", *options, *CAPPED, status=3)["min_budget"]
+    assert "only in the peak budget" in layercast("plan", *options, *CAPPED, status=3).stdout
     plan = layercast.json("plan", *options, *CAPPED, "--set", f"budget={needed}")
     assert plan["trimmed"]["bytes_kept"] >= 0.999
 

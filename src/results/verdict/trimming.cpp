@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "core/scenario/cap.h"
+#include "core/scenario/source.h"
 #include "results/export/json.h"
 #include "results/verdict/words.h"
 
@@ -16,6 +19,19 @@ std::optional<std::string> trimming_note(const Scenario& scenario) {
       "keeps {}.",
       with_commas(trimmed->segments), counted(scenario.segments, "segment"),
       percent(trimmed->bytes_kept), percent(1 - trimmed->worst_cut));
+}
+
+double bytes_kept_in(const Scenario& scenario, std::uint32_t segment) {
+  const LayerSizes before = uncut_sizes(scenario, segment);
+  const LayerSizes after = layer_sizes(scenario, segment);
+  if (after == before) return 1;
+  return std::accumulate(after.begin(), after.end(), 0.0) /
+         std::accumulate(before.begin(), before.end(), 0.0);
+}
+
+std::string cut_text(const Scenario& scenario, std::uint32_t segment) {
+  const double kept = bytes_kept_in(scenario, segment);
+  return kept < 1 ? fmt::format("The cap keeps {} of this segment's bytes.\n", percent(kept)) : "";
 }
 
 std::string cap_text(const Scenario& scenario) {

@@ -12,6 +12,10 @@ namespace layercast::inline results {
 // Nothing if no segment is cut.
 std::optional<std::string> trimming_note(const Scenario& scenario);
 
+// The share of this segment's bytes that the cap keeps, and a line on it unless that is all.
+double bytes_kept_in(const Scenario& scenario, std::uint32_t segment);
+std::string cut_text(const Scenario& scenario, std::uint32_t segment);
+
 // A plan's lines on what its cap may cut, and does. None without a cap.
 std::string cap_text(const Scenario& scenario);
 
