@@ -13,13 +13,11 @@ Only a supervisor, or a successor on the same disk, told the collectors how a pr
 
 ## Fix
 
-A host with no supervisor starts `node --report-death` as it dies of a signal or an error. That does the supervisor's part, for at most 3 s.
-
-Refusing `gone` to every such host would make any lost machine cost the verdict. A companion that runs all the time is the supervisor, which `--once` is there to spare.
+At first, a host with no supervisor started a process to tell them as it died. Now its [companion](S226-unsupervised-hang-is-gone.md) does, for at most 3 s.
 
 ## Cost
 
-The host does not wait for it, since that would delay a restart. A container that ends with the host ends the report too. See also [S226](S226-unsupervised-hang-is-gone.md).
+The host does not wait for that, since it would delay a restart. A container that ends with the host ends the report too.
 
 ## Test
 

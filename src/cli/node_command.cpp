@@ -15,26 +15,23 @@ class NodeCommand : public Command {
     options.optional("--port", request_.port,
                      "Its first port, in place of the one in cluster.toml");
     options.flag("--once", once_, "Be the node itself, with no supervisor to restart it");
-    options.flag("--report-death", report_death_,
-                 "For a host: only tell the collectors if it died by its own fault");
     options.flag("--assume-independent", request_.tower.assume_independent,
                  "For a tower: propose plans as if there were no bursts");
   }
 
   ExitStatus run() override {
-    if (report_death_) return report_death(request_);
     if (!once_) return supervise_node(request_);
+    const Descriptor companion = accompany_if_needed(request_);
     use_threads(1);  // A tower that plans must leave the other cores to the phones.
     run_node(request_);
     return ExitStatus::kSuccess;
   }
 
   NodeRequest request_;
-  // Spares the supervisor's process; that gain was not measured. It is off, because nothing then
-  // restarts the node or strikes its faults. Turn it on under a service manager that restarts it.
-  // See journal/bugs/R14-*.md.
+  // Spares the supervisor's process, except for a host; that gain was not measured. It is off,
+  // because nothing then restarts the node or strikes its faults. Turn it on under a service
+  // manager that restarts it. See journal/bugs/R14-*.md.
   bool once_ = false;
-  bool report_death_ = false;
 };
 
 const Registration<NodeCommand> kNode("node", "Start one node of a cluster");

@@ -3,7 +3,6 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -19,9 +18,7 @@
 #include "cluster/node/metrics_page.h"
 #include "cluster/store/member/member.h"
 #include "core/base/error.h"
-#include "os/crash_reporter.h"
 #include "os/machine.h"
-#include "os/programs.h"
 
 namespace layercast::inline control {
 namespace {
@@ -33,11 +30,6 @@ constexpr Duration kTimeToLeave = std::chrono::seconds(2);
 void yield_to_towers() {
   constexpr int kHostNiceness = 5;
   if (getpriority(PRIO_PROCESS, 0) < kHostNiceness) setpriority(PRIO_PROCESS, 0, kHostNiceness);
-}
-
-bool is_supervised() {
-  std::error_code ignored;
-  return std::filesystem::equivalent(fmt::format("/proc/{}/exe", getppid()), kThisImage, ignored);
 }
 
 std::unique_ptr<Role> start_role(const NodeContext& context, const NodeRequest& request,
@@ -104,11 +96,6 @@ void run_node(const NodeRequest& request) {
   // A host and its supervisor each report to a collector, and may follow its registry.
   allow_links_to((self.role == RoleKind::kCollector ? 4 : 1) * cluster.layout().nodes.size());
   if (self.role == RoleKind::kHost) yield_to_towers();
-  std::optional<CrashReporter> crash;
-  if (self.role == RoleKind::kHost && !is_supervised()) {
-    crash.emplace(std::vector<std::string>{"node", request.cluster, request.name, "--data",
-                                           data_directory, "--report-death"});
-  }
 
   Loop loop;
   const StopRequest stop(loop);

@@ -2,7 +2,9 @@
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include <future>
 #include <list>
 
 #include "cluster/control/control.pb.h"
@@ -10,6 +12,8 @@
 #include "cluster/control/stop_request.h"
 #include "cluster/control/supervisor/host_ward.h"
 #include "cluster/control/supervisor/supervised_node.h"
+#include "os/companion.h"
+#include "os/programs.h"
 
 namespace layercast::inline control {
 namespace {
@@ -61,6 +65,30 @@ class FaultOrders {
   std::weak_ptr<Link> owner_;   // The operator of the run with that serial.
   std::weak_ptr<Link> suitor_;  // The last that asked with none.
 };
+
+void finish_telling(Loop& loop, const HostWard& ward) {
+  loop.run_until([&] { return !ward.is_telling(); }, kLinkTimeout);
+}
+
+bool is_supervised() {
+  std::error_code ignored;
+  return std::filesystem::equivalent(fmt::format("/proc/{}/exe", getppid()), kThisImage, ignored);
+}
+
+void accompany_host(const NodeRequest& request, const AwaitParting& await_parting) {
+  const ClusterDirectory cluster = ClusterDirectory::open(request.cluster);
+  Loop loop;
+  Network network(loop, cluster.keys_of(request.name));
+  const RegistryFollower follower(loop, network, cluster.layout(), nullptr);
+  HostWard ward(network, cluster.layout(), request.data_directory);
+  const std::future<void> parting = std::async(std::launch::async, [&] {
+    await_parting();
+    loop.post([&] { loop.stop(); });
+  });
+  loop.run();
+  ward.note_death();
+  finish_telling(loop, ward);
+}
 
 }  // namespace
 
@@ -121,23 +149,13 @@ ExitStatus supervise_node(NodeRequest request) {
     operators.push_back(std::move(link));
   });
   loop.run();
-  if (ward && ward->is_telling()) loop.run_until([&] { return !ward->is_telling(); }, kLinkTimeout);
+  if (ward) finish_telling(loop, *ward);
   return status;
 }
 
-ExitStatus report_death(const NodeRequest& request) {
-  const ClusterDirectory cluster = ClusterDirectory::open(request.cluster);
-  if (node_named(cluster, request.name).role != RoleKind::kHost) {
-    throw BadInput("--report-death is only for a host");
-  }
-  Loop loop;
-  Network network(loop, cluster.keys_of(request.name));
-  const RegistryFollower follower(loop, network, cluster.layout(), nullptr);
-  HostWard ward(network, cluster.layout(), request.data_directory);
-  ward.note_death();
-  if (ward.is_telling()) loop.run_until([&] { return !ward.is_telling(); }, kLinkTimeout);
-  if (ward.is_telling()) throw MachineFailure("not every collector has heard of the host's death");
-  return ExitStatus::kSuccess;
+Descriptor accompany_if_needed(const NodeRequest& request) {
+  if (!request.name.starts_with(name_of(RoleKind::kHost)) || is_supervised()) return Descriptor();
+  return start_companion(std::bind_front(accompany_host, request));
 }
 
 SupervisorLinks::SupervisorLinks(Network& network, const Layout& layout) : layout_(layout) {

@@ -17,9 +17,9 @@ namespace layercast::inline control {
 // Makes this process the node's supervisor, until SIGTERM or SIGINT.
 ExitStatus supervise_node(NodeRequest request);
 
-// Does what a host's supervisor would have done at its end, in a few seconds at most. Throws
-// MachineFailure if a collector was left untold.
-ExitStatus report_death(const NodeRequest& request);
+// A host with no supervisor gets a process that tells the collectors what one would, until shortly
+// after the result is closed. Call it before any thread is made.
+[[nodiscard]] Descriptor accompany_if_needed(const NodeRequest& request);
 
 // The operator's links to all supervisors.
 class SupervisorLinks {
