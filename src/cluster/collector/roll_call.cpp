@@ -70,9 +70,9 @@ void RollLinks::receive(std::uint32_t collector, std::string_view message) {
   called_(collector, *heard, std::exchange(follows_.at(collector), true));
 }
 
-void RollLinks::name_children(const RangeSet& hosts) {
-  if (hosts.empty()) return;
-  const std::string message = to_stored(hosts).SerializeAsString();
+void RollLinks::name(const RangeSet& numbers) {
+  if (numbers.empty()) return;
+  const std::string message = to_stored(numbers).SerializeAsString();
   for (const std::unique_ptr<Link>& link : links_) link->send(message);
 }
 

@@ -43,8 +43,8 @@ class RollLinks {
   RollLinks(const RollLinks&) = delete;
   RollLinks& operator=(const RollLinks&) = delete;
 
-  // Puts them on the next roll. For a relay with no phones, which has no batch to name them in.
-  void name_children(const RangeSet& hosts);
+  // Puts them on the next roll. For a host that has no batch to name them in.
+  void name(const RangeSet& numbers);
 
  private:
   void receive(std::uint32_t collector, std::string_view message);

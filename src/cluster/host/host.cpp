@@ -21,6 +21,7 @@
 #include "cluster/host/sealing.h"
 #include "core/base/error.h"
 #include "os/fatal_signals.h"
+#include "results/evidence/lost_hosts.h"
 
 namespace layercast::inline host {
 namespace {
@@ -120,14 +121,7 @@ class Host final : public Role {
     reporter_.enrol(run_id_, only_relays_ ? 0 : scenario.segments, leeway_in(scenario),
                     settings.serial);
     if (feed_.predates_start()) reporter_.confirm_enrolment();
-    namings_.reset();
-    roll_.reset();
-    if (only_relays_) {
-      roll_.emplace(context_.network, context_.layout);
-      namings_ =
-          context_.loop.every(kSilence, [this] { roll_->name_children(feed_.take_children()); });
-      return watch_.rest();
-    }
+    if (only_relays_) return watch_.rest();
     try {
       run_.emplace(context_.loop, context_.metrics, settings, host, watch_, handlers(scenario),
                    hosts_here());
@@ -207,6 +201,26 @@ class Host final : public Role {
     } else if (!only_relays_) {
       leave_a_trace();
     }
+    tend_the_roll();
+  }
+
+  // It has heard other nodes for some time, and none has brought it a run that is on air.
+  bool is_searching() const {
+    return !only_relays_ && !(run_ && run_->has_begun()) &&
+           heard().anybody() > hopeful_at_ + kLead / 2;
+  }
+
+  void tend_the_roll() {
+    if (!only_relays_ && !is_searching()) {
+      namings_.reset();
+      roll_.reset();
+    } else if (!roll_) {
+      roll_.emplace(context_.network, context_.layout);
+      namings_ = context_.loop.every(kSilence, [this] {
+        if (only_relays_) roll_->name(feed_.take_children());
+        if (is_searching()) roll_->name(RangeSet(Range::only(as_searching(context_.self.index))));
+      });
+    }
   }
 
   // Without one, a successor would call this process's whole life `down`.
@@ -218,7 +232,7 @@ class Host final : public Role {
     }
     if (now < watch_.log().started() + kLead / 2) return;
     reporter_.close_run_if_over();
-    if (heard().anybody() > hopeful_at_ + kLead / 2) reporter_.mark();
+    if (is_searching()) reporter_.mark();
   }
 
   // The run may be all but over, so the operator is told at once.
@@ -311,7 +325,7 @@ class Host final : public Role {
   Instant hopeful_since_ = BootClock::now();
   Instant hopeful_at_ = hopeful_since_;
   Subscription looks_;
-  std::optional<RollLinks> roll_;  // While it only relays.
+  std::optional<RollLinks> roll_;  // While it only relays, or is searching.
   Subscription namings_;
 };
 

@@ -85,6 +85,7 @@ class Inquest {
     }
     for (const Incarnation& record : records) {
       if (record.mark && record.mark->last_roll) last_roll_.add(*record.mark->last_roll);
+      if (record.unsaved) unsaved_[record.unsaved->host].add(record.unsaved->segments);
     }
   }
 
@@ -115,6 +116,7 @@ class Inquest {
     }
     silence.is_final =
         silence.is_final || is_unheard || is_unseen_in(segments.end - 1, host, silence);
+    silence.explained = silence.explained.without(unsaved_[host]);
     return silence;
   }
 
@@ -199,6 +201,7 @@ class Inquest {
     if (std::popcount(seen.roll.collectors) < kCollectorsForProof) return false;
     if (is_seen(host, Death::kKilled, seen)) return false;
     if (!seen.fed.shared_with(seated_).without(seen.reported).empty()) return false;
+    if (!seen.fed.without(seated_).without(seen.roll.heard).empty()) return false;
     return !may_a_silent_tower_hold(segment, seen);
   }
 
@@ -236,7 +239,8 @@ class Inquest {
   const RangeSet towers_accounted_;
   std::array<RangeSet, kTowerWriters> recorded_by_;
   RangeSet recorded_;  // By either tower.
-  RangeSet seated_;    // The others put their children on the roll.
+  RangeSet seated_;    // The others put their children on the roll, if they are on it themselves.
+  std::map<std::uint32_t, RangeSet> unsaved_;  // What each host sealed, by its parents' word.
   Roll last_roll_;
   std::map<std::uint32_t, Sightings> seen_;
 };
@@ -250,7 +254,9 @@ std::optional<WhileDown> outcome_in(const Silence& silence, std::uint32_t host,
   }
   if (silence.death == Death::kFailed) return WhileDown{{0, Cause::kFailed}};
   if (silence.death == Death::kInDoubt) return in_doubt(Doubt::kMemory);
-  if (silence.unfed.contains(segment)) return in_doubt(Doubt::kFailedFeed);
+  if (silence.unfed.contains(segment) || seen.roll.heard.contains(as_searching(host))) {
+    return in_doubt(Doubt::kFailedFeed);
+  }
   if (!seen.has_roll()) return in_doubt(seen.reached_a_host ? Doubt::kNoCollector : Doubt::kNoHost);
   return kGone;
 }

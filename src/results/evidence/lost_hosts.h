@@ -35,6 +35,9 @@
 
 namespace layercast::inline results {
 
+// A process that cannot learn the run can leave no record. So it puts this number on the roll.
+constexpr std::uint32_t as_searching(std::uint32_t host) { return 0x80000000 + host; }
+
 // Unreported segments of a host, in a row, with no known start among them.
 struct Silence {
   Range segments;

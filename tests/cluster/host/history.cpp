@@ -215,6 +215,9 @@ void History::step_host(std::uint32_t index) {
     process.lineage.note_fed(process.feed_failures->fed());
   } else if (process.heard.anybody() > process.log.started() + kLead / 2) {
     submit(process, process.lineage.mark());
+    for (std::uint32_t i = 0; i < kCollectors; ++i) {
+      if (now() >= process.linked_at.at(i)) collectors_.at(i)[as_searching(index)] = time_;
+    }
   }
   save(index);
 }

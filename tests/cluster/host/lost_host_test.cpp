@@ -185,6 +185,24 @@ TEST_F(Losses, NorThatOfOneWhichIsItselfReplacedUnderALongSpread) {
   }
 }
 
+TEST_F(Losses, NorThatOfOneWhichSearchesBetweenAGoodbyeAndAStart) {
+  for (int trial = 0; trial < 50; ++trial) {
+    draw_long_run();
+    const Breakdown search{kFeed, 1, between(1s, 15s), between(3s, 8s)};
+    const Duration end = search.from + search.length;
+    const History history = history_of({{kMachineStays | kNoNotice, 1, search.from - 100ms, 100ms},
+                                        search,
+                                        {kMachineStays, 1, end, kStep}});
+    ASSERT_TRUE(everywhere(history, [&](HostSegment place, auto outcome) {
+      const Duration sent = scenario.start_of(place.second) - ahead();
+      if (place.first != 0 || sent < search.from + 1s || sent > end - 500ms) return true;
+      ++misses;
+      return !is_gone(outcome);
+    }));
+  }
+  EXPECT_GT(misses, 50);
+}
+
 TEST_F(Losses, NorWhatOnePlayedJustAfterAGoodbye) {
   for (int trial = 0; trial < 100; ++trial) {
     draw_long_run();

@@ -1,0 +1,59 @@
+// What the made-up histories of tests/cluster/host/lost_host_test.cpp do not model.
+#include "results/evidence/lost_hosts.h"
+
+#include <gtest/gtest.h>
+
+namespace layercast {
+namespace {
+
+constexpr std::uint32_t kSegments = 20;
+constexpr Range kBothTowers{kFirstTowerWriter, kFirstTowerWriter + kTowerWriters};
+
+// The first host is silent from segment 2 on, the second reports, and the third has no phones.
+class SilentHost : public testing::Test {
+ protected:
+  SilentHost() {
+    seen.fed = seen.reported = RangeSet(Range::only(1));
+    seen.reported.add(kBothTowers);
+    seen.roll = {7, seen.reported};
+    seen.reached_a_host = true;
+    seen.near_the_block = 7;
+  }
+
+  bool is_gone_in(std::uint32_t segment) const {
+    const RunSettings settings{.scenario = {.segments = kSegments, .groups = {{.phones = 2}}},
+                               .hosts = 3};
+    Holdings holdings;
+    holdings[{kFirstTowerWriter, 1}].add({0, kSegments});
+    std::vector<Gaps> gaps(settings.hosts);
+    gaps[0].unreported.add({2, kSegments});
+    const LostHosts lost(settings, holdings, records, gaps,
+                         [this](std::uint32_t /*segment*/) { return seen; });
+    const std::optional<WhileDown> ruled = lost.rule(0, segment, seen, {});
+    return ruled && ruled->outcome.absent == Absence::kGone;
+  }
+
+  Sightings seen;
+  std::vector<Incarnation> records{Incarnation{.id = 1}};
+};
+
+TEST_F(SilentHost, MayBeFedByARelayWithNoPhonesThatNoCollectorHears) {
+  seen.fed.add(Range::only(2));
+  EXPECT_FALSE(is_gone_in(15));
+  seen.roll.heard.add(Range::only(2));
+  EXPECT_TRUE(is_gone_in(15));
+}
+
+TEST_F(SilentHost, IsNotGoneFromWhatAParentSawItSealAfterItsGoodbye) {
+  records.push_back({.id = 2, .mark = Incarnation::Mark{.end = Incarnation::Previous{1, 2}}});
+  records.push_back({.id = 3, .first_segment = 9});
+  seen.fed.add(Range::only(0));
+  EXPECT_TRUE(is_gone_in(4));
+  records.push_back({.host = 1, .id = 4, .unsaved = Incarnation::Unsaved{0, {4, 6}}});
+  EXPECT_TRUE(is_gone_in(3));
+  EXPECT_FALSE(is_gone_in(4));
+  EXPECT_FALSE(is_gone_in(5));
+}
+
+}  // namespace
+}  // namespace layercast
