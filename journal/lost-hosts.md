@@ -37,7 +37,7 @@ Only the chosen ones were built. A link counts for as long as it is open, which 
 | The segments before a successor's first are in doubt. | They are `gone` if nobody saw the host just before them. | A successor's record dates its start. Otherwise every replacement costs three segments, and a goodbye cannot leave none. |
 | Witnesses go on for 5 s after the run. | One last roll, and only if a host is missing. | Those segments are misses either way. The roll only ends the wait. |
 
-Two things were not foreseen. A relay with no phones makes no batches, so it would be a silent relay for ever and block every proof. It puts its children on the roll instead.
+Two things were not foreseen. A relay with no phones makes no batches, so it would be a silent relay for ever and block every proof. It puts its children on the roll instead, and [counts as silent](bugs/S360-silent-relay-with-no-phones.md) only while it is on none.
 And a local run has no supervisors' processes, so its operator keeps every host on the roll.
 
 A host that is seen again needs no second proof when it is lost again without a report. That would take a second pass over all batches.
@@ -81,6 +81,4 @@ In case M900 the verdict came 6.4 s after the last deadline.
 ## What is left
 
 - A host that is replaced without notice, and before any proof, leaves unreported outcomes as before: [S227](bugs/S227-replaced-before-any-proof.md).
-- A process that leaves no record can hide between a goodbye and a start that are under about 8 s apart: [S228](bugs/S228-process-between-goodbye-and-start.md).
-- With `node --once`, a host that hangs for good is `gone`: [S226](bugs/S226-unsupervised-hang-is-gone.md).
 - The collectors keep a run with lost hosts until those are written off, since a disk may yet return.

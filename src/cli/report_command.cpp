@@ -18,6 +18,10 @@
 namespace layercast::inline cli {
 namespace {
 
+constexpr std::uint32_t kUsualWaitSeconds = 30;
+// For the reports that are still on their way.
+constexpr std::uint32_t kShortWaitSeconds = 5;
+
 std::uint32_t host_called(const std::string& name, std::uint32_t hosts) {
   for (std::uint32_t host = 0; host < hosts; ++host) {
     if (name == host_name(host)) return host;
@@ -29,6 +33,21 @@ std::uint32_t host_called(const std::string& name, std::uint32_t hosts) {
 // Commands print an id in hexadecimal, and run.json has it in decimal.
 bool names_run(const std::string& name, RunId id) {
   return name == fmt::format("{:016x}", id) || name == std::to_string(id);
+}
+
+// Most of what its hosts then owe will never come.
+bool was_cut_short(const RunSettings& settings, const ClusterDirectory& cluster) {
+  StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
+  const Duration limit = std::chrono::seconds(kShortWaitSeconds);
+  try {
+    const std::vector<KeptRun> runs = store.runs(limit);
+    return std::ranges::count(runs, settings.id, &KeptRun::id) > 0 &&
+           runs.back().id != settings.id &&
+           store.plans(settings.id, Range::only(settings.scenario.segments - 1), limit)
+               .plans.empty();
+  } catch (const StoreUnreachable&) {
+    return false;
+  }
 }
 
 class ReportCommand : public Command {
@@ -74,7 +93,17 @@ class ReportCommand : public Command {
   }
 
  private:
-  Duration patience() const { return std::chrono::seconds(std::max(wait_seconds_, 1U)); }
+  Duration patience() const {
+    return std::chrono::seconds(std::max(wait_seconds_.value_or(kUsualWaitSeconds), 1U));
+  }
+
+  std::uint32_t seconds_to_wait_for(const RunDirectory& run,
+                                    const ClusterDirectory& cluster) const {
+    if (wait_seconds_) return *wait_seconds_;
+    if (!was_cut_short(run.settings(), cluster)) return kUsualWaitSeconds;
+    announce("The run left the air before its end, so nobody will report the rest.");
+    return kShortWaitSeconds;
+  }
 
   ExitStatus list(const ClusterDirectory& cluster) const {
     StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
@@ -127,7 +156,8 @@ class ReportCommand : public Command {
   void collect(RunDirectory& run, const std::set<std::uint32_t>& write_offs) const {
     if (run.settings().simulated) throw BadInput("--cluster: a simulation has no cluster");
     const RunningCluster cluster(*cluster_);
-    const Copy copy = fetch(run, cluster, std::chrono::seconds(wait_seconds_), progress_line());
+    const std::chrono::seconds wait(seconds_to_wait_for(run, cluster));
+    const Copy copy = fetch(run, cluster, wait, progress_line());
     if (!write_offs.empty()) run.write_off(write_offs);
     declare_collected(run, copy, cluster, announce);
   }
@@ -138,7 +168,7 @@ class ReportCommand : public Command {
   std::optional<Path> cluster_;
   std::optional<std::string> run_;
   bool list_ = false;
-  std::uint32_t wait_seconds_ = 30;
+  std::optional<std::uint32_t> wait_seconds_;
   bool json_ = false;
 };
 

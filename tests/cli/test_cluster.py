@@ -152,7 +152,8 @@ def test_a_stopped_run_stays_off_the_air_and_can_be_fetched(layercast: Program, 
 
     assert pool.await_all_ready()["run"] is None
     assert layercast.json("stop", pool.path) == {"stopped": None}
-    layercast("report", pool.home / "fetched", "--cluster", pool.path, "--wait=1", status=1)
+    fetch = layercast("report", pool.home / "fetched", "--cluster", pool.path, status=1)
+    assert "left the air before its end" in fetch.stderr
     assert layercast.export(pool.home / "fetched") == layercast.export(pool.home / "match")
 
     layercast(*pool.run("next", "--segments=1"))
@@ -177,6 +178,16 @@ def test_a_run_starts_with_the_hosts_that_are_there(layercast: Program, pool: Po
     assert metric(pool.status()[1], "tower-1", "feed_streams") == 8
     source = re.findall("reading from (.*)", (pool.home / "host-20.log").read_text())[-1]
     assert source.startswith("tower")
+
+
+def test_hosts_of_a_pool_take_turns_if_they_share_a_core(layercast: Program, pool: Pool) -> None:
+    own, shared = sorted(os.sched_getaffinity(0))[:2]
+    pool.open(hosts=4)
+    for number, cpu in enumerate([own, shared, shared, shared], start=1):
+        pool.start(f"host-{number}", command=("taskset", "--cpu-list", cpu, layercast.path))
+    with pool.on_air("match", "--segments=600"):
+        logs = [(pool.home / f"host-{number}.log").read_text() for number in (1, 2, 3, 4)]
+    assert [re.findall(r"(\d+) hosts take turns", log) for log in logs] == [[], ["3"], ["3"], ["3"]]
 
 
 def test_a_host_that_cannot_get_ready_loses_its_phones(layercast: Program, pool: Pool) -> None:

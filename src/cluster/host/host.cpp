@@ -21,6 +21,7 @@
 #include "cluster/host/sealing.h"
 #include "core/base/error.h"
 #include "os/fatal_signals.h"
+#include "os/neighbours.h"
 #include "results/evidence/lost_hosts.h"
 
 namespace layercast::inline host {
@@ -133,13 +134,15 @@ class Host final : public Role {
     }
   }
 
-  // On this machine, as far as their addresses show.
+  // On this machine. Those that are listed at its address count even before they start.
   std::uint32_t hosts_here() const {
     const Node& self = context_.self;
-    if (self.address.empty()) return 1;
-    return std::ranges::count_if(context_.layout.nodes, [&](const Node& node) {
-      return node.role == RoleKind::kHost && node.address == self.address;
+    const std::uint32_t listed = std::ranges::count_if(context_.layout.nodes, [&](const Node& one) {
+      return one.role == RoleKind::kHost && !one.address.empty() && one.address == self.address;
     });
+    const std::uint32_t hosts = std::max({1U, listed, neighbours_.count()});
+    if (hosts > 1) spdlog::info("{} hosts take turns on these cores", hosts);
+    return hosts;
   }
 
   // Otherwise a run whose time it never learnt did not go on air, or its feed had failed.
@@ -305,6 +308,7 @@ class Host final : public Role {
   }
 
   const NodeContext context_;
+  const Neighbours neighbours_{context_.layout.cluster_id};
   RunId run_id_ = 0;
   bool only_relays_ = false;
   bool is_leaving_ = false;

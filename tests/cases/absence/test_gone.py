@@ -37,6 +37,20 @@ def test_hosts_that_are_taken_away_are_gone_and_not_waited_for():
     )
 
 
+@fault_case("S363")
+def test_a_host_says_goodbye_however_often_it_is_asked_to_end():
+    """A shutdown signals every process, and the supervisor then signals its host too."""
+    cluster = small_cluster(2, STAND, supervised=False).start().serving()
+    run = cluster.run("run", "--segments=6", "--wait=30").on_air()
+    run.at(2.7)
+    while cluster.nodes["host-2"].poll() is None:
+        cluster.nodes["host-2"].terminate()
+        time.sleep(0.0001)
+    verdict = run.result()
+    gone, doubted = verdict["absences"].get("gone", 0), verdict["causes"].get("in_doubt", 0)
+    conclude(gone > 0 and not doubted, f"{gone} gone, and {doubted} in doubt")
+
+
 @fault_case("M901", cores=3)
 def test_a_host_that_crashes_for_good_or_hangs_is_not_gone():
     """One crashes, and cannot start again without its keys, so its supervisor ends too. The other

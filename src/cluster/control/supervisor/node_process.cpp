@@ -127,7 +127,11 @@ void run_node(const NodeRequest& request) {
   spdlog::info("started");
   loop.run();
   role->leave();
-  if (!role->has_left()) loop.run_until([&] { return role->has_left(); }, kTimeToLeave);
+  // Each further request to end stops the loop again.
+  const Instant limit = BootClock::now() + kTimeToLeave;
+  while (!role->has_left() && BootClock::now() < limit) {
+    loop.run_until([&] { return role->has_left(); }, limit - BootClock::now());
+  }
 }
 
 }  // namespace layercast::inline control
