@@ -170,7 +170,7 @@ LoadedScenario load_scenario(const ScenarioRequest& request) {
   });
   if (request.freeze) {
     read(as_written, [&](const Setting& root, Attachments& attachments) {
-      assume_channels_of(root, scenario, attachments);
+      assume_channels_of(root, document.root(), scenario, attachments);
     });
   }
   if (const Setting video = document.root()["video"]; video["sizes"] || video["files"]) {

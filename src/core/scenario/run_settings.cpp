@@ -84,6 +84,9 @@ Json keys_of(const LossModel& model, const std::vector<Mode>& modes) {
     table.update(std::visit([](const auto& process) { return keys_of(process); }, model.process));
   }
   if (model.radio) table.update(keys_of(*model.radio));
+  if (model.radio &&
+      !std::ranges::equal(model.radio->thresholds_db, modes, std::equal_to(), {}, &Mode::sinr_db))
+    table["thresholds_db"] = model.radio->thresholds_db;
   if (model.group_fades) table["shared_fades"] = document_of(*model.group_fades);
   for (std::size_t mode = 0; mode < model.modes.size(); ++mode) {
     const auto& [extra, trace] = model.modes[mode];

@@ -69,18 +69,23 @@ void read_standard_modes(const Setting& document, Scenario& scenario) {
   for (const Setting& item : carrier["mcs"].list(kMaxModes)) {
     const std::uint32_t mcs = item.whole(0, kMaxLteMcs);
     Mode mode{.name = "mcs-" + std::to_string(mcs),
-              .packet_bytes = payload_of_block(item, lte_block_bytes(mhz, mcs), document),
-              .sinr_db = lte_threshold_db(mhz, mcs)};
+              .packet_bytes = payload_of_block(item, lte_block_bytes(mhz, mcs), document)};
     if (std::ranges::count(scenario.modes, mode.name, &Mode::name) > 0) {
       item.refuse("repeats MCS " + std::to_string(mcs));
     }
     scenario.modes.push_back(std::move(mode));
   }
   scenario.packet_bytes = std::ranges::max(scenario.modes, {}, &Mode::packet_bytes).packet_bytes;
+  read_standard_thresholds(document, carrier, scenario);
+}
+
+void read_standard_thresholds(const Setting& document, const Setting& carrier, Scenario& scenario) {
+  for (auto mode = scenario.modes.begin(); const Setting& mcs : carrier["mcs"].list(kMaxModes))
+    (mode++)->sinr_db = lte_threshold_db(read_lte_mhz(carrier), mcs.whole(0, kMaxLteMcs));
   if (const Setting tables = document["mode"]) {
     for (const Setting& table : tables.list(kMaxModes)) read_own_threshold(table, scenario);
   }
-  if (const Setting margin = carrier["margin_db"]) {
+  if (const Setting margin = document["carrier"]["margin_db"]) {
     for (Mode& mode : scenario.modes) *mode.sinr_db += margin.number(kMarginDb);
   }
 }

@@ -20,7 +20,7 @@ LossModel read_group_channel(const Setting& document, const Setting& table,
 
 // Only stored settings have this table. It holds the whole model, with the cell's part.
 LossModel read_assumed(const Setting& table, const Scenario& scenario, Attachments& attachments) {
-  std::vector<std::string_view> keys{"cell_fades", "independent"};
+  std::vector<std::string_view> keys{"cell_fades", "independent", "thresholds_db"};
   keys.insert(keys.end(), kRadioKeys.begin(), kRadioKeys.end());
   LossModel model = read_channel(table, keys, scenario, attachments);
   model.cell_fades = read_shared_fades(table["cell_fades"]);
@@ -49,6 +49,19 @@ std::vector<std::size_t> read_group_list(const Setting& list, const std::vector<
     if (named[index] || named.back()) indices.push_back(index);
   }
   return indices;
+}
+
+Scenario with_thresholds_of(const Setting& document, const Setting& changed, Scenario scenario) {
+  if (scenario.carrier && scenario.carrier->is_standard) {
+    read_standard_thresholds(document, changed["carrier"], scenario);
+  } else if (const Setting tables = document["mode"]) {
+    for (const Setting& table : tables.list(kMaxModes)) {
+      const auto mode = std::ranges::find(scenario.modes, table["name"].text(), &Mode::name);
+      if (mode != scenario.modes.end() && table["sinr_db"])
+        mode->sinr_db = table["sinr_db"].number(kSinrDb);
+    }
+  }
+  return scenario;
 }
 
 }  // namespace
@@ -81,7 +94,9 @@ ChannelEvent read_event(const Setting& table, const Scenario& scenario, Attachme
   return event;
 }
 
-void assume_channels_of(const Setting& document, Scenario& scenario, Attachments& attachments) {
+void assume_channels_of(const Setting& document, const Setting& changed, Scenario& scenario,
+                        Attachments& attachments) {
+  const Scenario believed = with_thresholds_of(document, changed, scenario);
   const std::vector<Setting> tables = document["group"].list(kMaxGroups);
   for (Group& group : scenario.groups) {
     const auto table = std::ranges::find(tables, group.name,
@@ -90,7 +105,7 @@ void assume_channels_of(const Setting& document, Scenario& scenario, Attachments
       document["group"].refuse("none is named " + in_quotes(group.name) +
                                ", so there is no channel to freeze for it");
     }
-    group.assumed = read_group_channel(document, *table, scenario, attachments);
+    group.assumed = read_group_channel(document, *table, believed, attachments);
   }
   scenario.assumption = Assumption::kFrozen;
 }

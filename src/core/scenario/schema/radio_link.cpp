@@ -39,9 +39,16 @@ SlowDrift read_drift(const Setting& table) {
   return drift;
 }
 
-std::vector<double> read_thresholds(const Setting& sinr, const Scenario& scenario) {
+std::vector<double> read_thresholds(const Setting& table, const Scenario& scenario) {
+  const Setting sinr = table["sinr_db"];
   if (scenario.modes.empty()) sinr.refuse("needs modes, each with its own sinr_db for 10% BLER");
   std::vector<double> thresholds;
+  // Only a stored assumption has thresholds of its own.
+  if (const Setting own = table["thresholds_db"]) {
+    for (const Setting& each : own.list(kMaxModes)) thresholds.push_back(each.number(kSinrDb));
+    if (thresholds.size() != scenario.modes.size()) own.refuse("must have one for each mode");
+    return thresholds;
+  }
   for (const Mode& mode : scenario.modes) {
     if (!mode.sinr_db)
       sinr.refuse("the mode " + in_quotes(mode.name) + " needs its own sinr_db for 10% BLER");
@@ -67,7 +74,7 @@ std::optional<RadioLink> read_radio_link(const Setting& table, const Scenario& s
   return RadioLink{
       std::make_shared<const SeatMap>(read_seat_map(sinr, attachments)),
       std::make_shared<const Propagation>(read_fading(table["fading"]), read_drift(table)),
-      read_thresholds(sinr, scenario), table["independent"] && table["independent"].flag()};
+      read_thresholds(table, scenario), table["independent"] && table["independent"].flag()};
 }
 
 }  // namespace layercast::inline scenario

@@ -48,14 +48,18 @@ class Attachments {
 // Throws BadSetting.
 Scenario read_scenario(const Setting& document, Attachments& attachments);
 
-// Has the planner assume, for each group, the channel that another document gives it.
-void assume_channels_of(const Setting& document, Scenario& scenario, Attachments& attachments);
+// Has the planner assume, for each group, the channel that `document` gives it, with that
+// document's thresholds. The scenario was read from `changed`.
+void assume_channels_of(const Setting& document, const Setting& changed, Scenario& scenario,
+                        Attachments& attachments);
 
 // The parts of read_scenario. Each relies on the fields that come before its own in Scenario.
 std::optional<Carrier> read_carrier(const Setting& table);
 std::uint32_t read_budget(const Setting& document, const Scenario& scenario);
-// These two are for a carrier with a standard.
+// These three are for a carrier with a standard.
 void read_standard_modes(const Setting& document, Scenario& scenario);
+// For the modes of `carrier`, with the document's own thresholds and margin.
+void read_standard_thresholds(const Setting& document, const Setting& carrier, Scenario& scenario);
 AirWindows read_standard_air(const Setting& document, const Scenario& scenario);
 std::optional<AirWindows> read_air(const Setting& table, const Scenario& scenario,
                                    const Attachments& attachments);

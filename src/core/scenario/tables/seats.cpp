@@ -14,9 +14,16 @@ struct SeatRow {
   std::uint32_t line;
 };
 
+// What loggers and spreadsheets write where nothing was measured.
+bool is_no_reading(std::string_view cell) {
+  return !is_value(cell) && mentions(cell, "^(-*|#?n/?a|nan|null|none)$");
+}
+
 double sinr_in(const Table& table, std::size_t row, std::size_t column) {
   const std::string_view cell = table.cell(row, column);
-  const double sinr_db = value_of(cell);
+  std::string_view number = cell.substr(cell.starts_with('+') && !cell.starts_with("+-"));
+  if (lower_case(number).ends_with("db")) number.remove_suffix(2);
+  const double sinr_db = value_of(trimmed(number));
   const bool has_digit = cell.find_first_of("0123456789") != std::string_view::npos;
   if (has_digit && std::abs(sinr_db) <= kMaxSinrDb) return sinr_db;
   table.refuse(fmt::format("{} is no SINR from {} to {} dB: {}; empty the cell if it means none",
@@ -36,15 +43,17 @@ SeatMap read_seats_table(const TableFile& file, const std::optional<std::string>
     table.ask("has several columns", "Name the one with the SINR in `column`.");
   const std::size_t column = table.read(name ? *name : table.name_of(table.unread.front()));
   refuse_cut_number(table, {&column, 1});
+  if (const auto row = column > 0 ? row_of_a_summary(table, 0) : std::nullopt)
+    table.refuse(
+        in_quotes(table.cell(*row, 0)) + " looks like a summary, and no seat; delete the row", row);
 
   std::vector<SeatRow> seats;
   std::size_t empty = 0;
   for (std::size_t row = 0; row < table.rows.size(); ++row) {
     if (table.headings.size() == 1) empty += table.rows[row].empty_before;
-    // Loggers such as G-NetTrack write a dash where they measured nothing.
-    if (const std::string_view cell = table.cell(row, column); cell.empty() || cell == "-") {
+    if (const std::string_view cell = table.cell(row, column); is_no_reading(cell)) {
       ++empty;
-    } else {
+    } else if (is_value(cell) || cell != table.headings[column]) {  // Joined logs repeat it.
       seats.push_back({sinr_in(table, row, column), table.rows[row].line});
     }
   }

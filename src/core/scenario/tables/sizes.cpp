@@ -115,25 +115,6 @@ static bool has_names_in_first_row(const Table& table, const std::vector<std::st
          std::ranges::any_of(names, [&](const std::string& name) { return !table.find(name); });
 }
 
-// By its word, or as a word in the last rows of a column that numbers all other rows.
-static std::optional<std::size_t> row_of_a_summary(const Table& table, std::size_t column) {
-  constexpr std::size_t kLastRows = 4;
-  constexpr auto kSum = R"(^(grand )?(totals?|sum|average|mean)\W*$)";
-  constexpr auto kStatistic = R"(^(avg|median|max(imum)?|min(imum)?|st(d)?\.? ?dev)\W*$)";
-  std::map<std::string_view, std::size_t> counts;
-  for (std::size_t row = 0; row < table.rows.size(); ++row) ++counts[table.cell(row, column)];
-  std::optional<std::size_t> word;
-  for (std::size_t row = 0; row < table.rows.size(); ++row) {
-    const std::string_view cell = table.cell(row, column);
-    if (cell.empty() || cell.find_first_of("0123456789") != cell.npos) continue;
-    if (mentions(cell, kSum) || (counts[cell] == 1 && mentions(cell, kStatistic))) return row;
-    if (!mentions(cell, R"(^(nan|n/a|null|none|\W+)$)")) word = word.value_or(row);
-  }
-  const bool follows_numbers = counts.size() == table.rows.size() && word > kLastRows &&
-                               *word + kLastRows >= table.rows.size();
-  return follows_numbers ? word : std::nullopt;
-}
-
 static bool has_column_of_sums(const Table& table) {
   return table.unread.size() > 2 && std::ranges::any_of(table.unread, [&](std::size_t total) {
            for (std::size_t row = 0; row < table.rows.size(); ++row) {

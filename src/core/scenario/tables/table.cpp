@@ -364,4 +364,22 @@ void Table::ask(const std::string& cause, const std::string& remedy) const {
   refuse(text + survey() + "\n" + remedy);
 }
 
+std::optional<std::size_t> row_of_a_summary(const Table& table, std::size_t column) {
+  constexpr std::size_t kLastRows = 4;
+  constexpr auto kSum = R"(^(grand )?(totals?|sum|average|mean)\W*$)";
+  constexpr auto kStatistic = R"(^(avg|median|max(imum)?|min(imum)?|st(d)?\.? ?dev)\W*$)";
+  std::map<std::string_view, std::size_t> counts;
+  for (std::size_t row = 0; row < table.rows.size(); ++row) ++counts[table.cell(row, column)];
+  std::optional<std::size_t> word;
+  for (std::size_t row = 0; row < table.rows.size(); ++row) {
+    const std::string_view cell = table.cell(row, column);
+    if (cell.empty() || cell.find_first_of("0123456789") != cell.npos) continue;
+    if (mentions(cell, kSum) || (counts[cell] == 1 && mentions(cell, kStatistic))) return row;
+    if (!mentions(cell, R"(^(nan|n/a|null|none|\W+)$)")) word = word.value_or(row);
+  }
+  const bool follows_numbers = counts.size() == table.rows.size() && word > kLastRows &&
+                               *word + kLastRows >= table.rows.size();
+  return follows_numbers ? word : std::nullopt;
+}
+
 }  // namespace layercast::inline scenario

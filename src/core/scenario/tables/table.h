@@ -97,6 +97,9 @@ struct Table {
   std::vector<std::uint32_t> starts_;
 };
 
+// By its word, or as a word in the last rows of a column that numbers all other rows.
+std::optional<std::size_t> row_of_a_summary(const Table& table, std::size_t column);
+
 // Each layer's own bytes, one row a segment, and at least one. `names` are the layers' columns.
 std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std::string> names,
                                          double segment_ms);

@@ -2,6 +2,7 @@
 
 #include "core/channel/radio/seat_link.h"
 #include "core/scenario/load_fixture.h"
+#include "core/scenario/lte_broadcast.h"
 #include "core/scenario/run_settings.h"
 
 namespace layercast {
@@ -32,6 +33,24 @@ TEST_F(Load, EachRowWithASinrIsASeat) {
   EXPECT_THAT(loaded.notes, Contains(HasSubstr("left out 2 rows with no SINR")));
 }
 
+// S344
+TEST_F(Load, JoinedLogsWithSignsUnitsAndWordsForNoReadingAreLikeACleanOne) {
+  save("walk.csv", "PCI,SINR\n17,+4.5\n17,N/A\n17,NaN\nPCI,SINR\n17,-3 dB\n17,--\n17,20dB\n");
+  const LoadedScenario loaded = load(venue(kWalk));
+  EXPECT_THAT(seats_in(loaded.scenario).sinr_db, ElementsAre(20.0, 4.5, -3.0));
+  EXPECT_THAT(loaded.notes, Contains(HasSubstr("left out 3 rows with no SINR")));
+  for (const std::string cell : {"-inf", "+-3", "-70 dBm", "dB"}) {
+    save("walk.csv", "PCI,SINR\n17,4.5\n17," + cell + "\n");
+    EXPECT_THAT(refusal(venue(kWalk)), HasSubstr("walk.csv, line 3")) << cell;
+  }
+}
+
+// S344
+TEST_F(Load, ASummaryIsNoSeat) {
+  save("walk.csv", "Seat,SINR\nA1,14\nA2,20\nA3,17\nStd dev,3\n");
+  EXPECT_THAT(refusal(venue(kWalk)), HasSubstr("line 5: \"Std dev\" looks like a summary"));
+}
+
 TEST_F(Load, AMarkForNoReadingIsNoSinr) {
   save("walk.csv", "PCI,SINR\n17,4.5\n17,2147483647\n");
   EXPECT_THAT(refusal(venue(kWalk)), HasSubstr("walk.csv, line 3"));
@@ -51,6 +70,30 @@ TEST_F(Load, ALossComesOnTopOfTheSinr) {
   EXPECT_NEAR(mean_loss(in_mode(model, 1), 1), 1 - 0.9 * 0.8, 1e-9);
   EXPECT_NEAR(mean_loss(in_mode(model, 1), 0), 0.2, 1e-9);
   EXPECT_NEAR(mean_loss(in_mode(model, 0), 1), 0.2, 1e-9);
+}
+
+// S341
+TEST_F(Load, AFrozenRunKeepsTheThresholdsOfItsFileForThePlanner) {
+  const std::string keys = "sinr_db = 10\nfading = false";
+  const auto thresholds = [](const Scenario& scenario) {
+    return scenario.groups[0].loss.radio.value_or(RadioLink()).thresholds_db;
+  };
+  const auto stored = [&](const std::string& text, const std::vector<std::string>& settings) {
+    save("venue.toml", text);
+    const LoadedScenario loaded =
+        load_scenario({.file = directory_ / "venue.toml", .settings = settings, .freeze = true});
+    return parse_run_settings(serialize(RunSettings{.scenario = loaded.scenario})).scenario;
+  };
+  const Scenario own = stored(venue(keys), {"mode.fast.sinr_db=12"});
+  EXPECT_THAT(thresholds(own), ElementsAre(2.0, 12.0));
+  EXPECT_THAT(thresholds(as_assumed(own)), ElementsAre(2.0, 9.0));
+
+  const Scenario lte =
+      stored("carrier = { standard = 'lte-broadcast', mhz = 10, mcs = 4, margin_db = 1 }\n" +
+                 kStart + keys,
+             {"carrier.margin_db=3", "carrier.mhz=20", "carrier.mcs=9"});
+  EXPECT_THAT(thresholds(lte), ElementsAre(lte_threshold_db(20, 9) + 3));
+  EXPECT_THAT(thresholds(as_assumed(lte)), ElementsAre(lte_threshold_db(20, 9) + 1));
 }
 
 TEST_F(Load, ARunStoresItsRadioLinksAndWhatWasAssumedOfThem) {
