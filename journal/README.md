@@ -21,6 +21,7 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [A channel that runs on](channel-over-time.md) | Finding any moment of a phone's fades without its past |
 | [Air periods](air-periods.md) | Periods that a segment does not hold whole |
 | [Modes under fading](modes-under-fading.md) | Why a mode's mean loss is not enough |
+| [Leaning drift](leaning-drift.md) | How a sample finds rare failures under drift, and when it stops |
 | [Carrier](carrier.md) | Where the thresholds of LTE come from, how bearers are fixed, and what unicast pays for |
 | [Fit](fit.md) | What a channel model should match in a trace |
 | [Real video](real-video.md) | Which layers can be imported, how video is cut, and how renditions are planned |

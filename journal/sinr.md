@@ -85,7 +85,7 @@ One clock for all 512 was not built: a long gap between two ticks would lengthen
 | The same, steady, at `plan_for = 0.9999` | | | 67 |
 | 10 Hz, 3 dB of drift | | 23 | 13 |
 
-With drift, most of what remains is the certificate's plain sample. Paths that lean towards a low drift should cut that, and were not built.
+With drift, most of what remained was the certificate's plain sample. Its paths now [lean towards a low drift](leaning-drift.md).
 
 A phone first drew every tick in the order of time. Now each cell of four ticks gives them by rising number, and the first mostly shows that no fade begins there. For three modes, 3 Mbit/s and blocks of 1.75 s, in microseconds an outcome:
 

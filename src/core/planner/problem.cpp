@@ -171,4 +171,8 @@ bool Problem::has_fades() const {
                      [](const PhoneChannel& channel) { return !channel.is_memoryless(); });
 }
 
+bool Problem::drifts() const {
+  return any_channel(*scenario_, [](const PhoneChannel& channel) { return channel.drifts(); });
+}
+
 }  // namespace layercast::inline planner

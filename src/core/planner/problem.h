@@ -99,6 +99,7 @@ class Problem {
   bool counts_slots() const;
   // Whether any phone's losses come in bursts, be it promised anything or not.
   bool has_fades() const;
+  bool drifts() const;
 
  private:
   struct Restricted;

@@ -33,6 +33,7 @@ class SeatLink {
 
   SeatLink(const RadioLink& link, double placement, std::size_t mode);
 
+  const Propagation& propagation() const { return *propagation_; }
   double mean_loss() const { return propagation_->mean_loss_at(margin_db_); }
   bool drifts() const { return !is_independent_ && propagation_->drifts(); }
   bool is_memoryless() const { return !drifts() && chain().is_memoryless(); }

@@ -39,19 +39,22 @@ std::size_t most_rounds(const Cases& cases, const PhoneModel& phone, const Inqui
          (inquiry.effort == Effort::kThorough ? kThoroughFactor : 1);
 }
 
-// Takes a fresh look(rounds), with ever more.
-Finding until_decided(std::size_t rounds, std::size_t most, double limit, const auto& look) {
+// Takes a fresh look(rounds), with ever more, but no more than bring the margin down to `fine`.
+Finding until_decided(std::size_t rounds, std::size_t allowed, double limit, double fine,
+                      const auto& look) {
   // Two standard errors are no more of a margin than this.
   constexpr double kLuck = 0.38;
   while (true) {
     const Finding found = look(rounds);
     const double margin = found.bound - found.estimate;
     const double room = limit - found.estimate;
+    const double for_fine = fine > 0 ? rounds * whole_power(margin / fine, 2) : allowed;
+    const auto most = static_cast<std::size_t>(std::min<double>(for_fine, allowed));
     if (found.bound <= limit || rounds >= most || margin * (1.0 * rounds / most - kLuck) > room)
       return found;
     const double too_wide = margin / std::max(room, kLeastChance);
     rounds *= static_cast<std::size_t>(std::clamp(2 * too_wide * too_wide, 2.0, 4.0));
-    if (2 * rounds > most) rounds = most;
+    if (2 * rounds > most) rounds = allowed = most;
   }
 }
 
@@ -69,6 +72,10 @@ class FailureSum {
         inquiry_(inquiry),
         is_solved_(are_solved(cases, phones.size())),
         most_(most_rounds(cases, phones.front().phone, inquiry)),
+        fine_(PhoneChannel(phones.front().phone, 0).drifts()
+                  ? kMarginUnderDrift * inquiry.limit /
+                        (inquiry.effort == Effort::kThorough ? 2 : 1)
+                  : 0),
         random_(Stream::kPlanCertificate, {cases.key, key, inquiry.steering_picks}) {
     for (const auto& [phone, weight] : phones)
       open_.push_back({{cases, phone, on_traces, rarity_of(inquiry)}, weight});
@@ -95,7 +102,7 @@ class FailureSum {
     const bool begins_small = is_solved_ && (cases_.size() == 1 || !inquiry_.tight);
     const std::size_t first = begins_small ? 0 : batches_for(cases_.slots, rounds, 0) / phones;
     return until_decided(
-        std::max(first, kFewestRounds), std::min(most_, 2 * most_ / phones), inquiry_.limit,
+        std::max(first, kFewestRounds), std::min(most_, 2 * most_ / phones), inquiry_.limit, fine_,
         [&](std::size_t each) { return look(each, cases_.size() > 1 ? cases_.size() : 0); });
   }
 
@@ -158,6 +165,7 @@ class FailureSum {
   Inquiry inquiry_;
   bool is_solved_;
   std::size_t most_;
+  double fine_;
   Random random_;
   std::vector<OpenPhone> open_;
   double proven_ = 0;
@@ -185,7 +193,7 @@ Finding walk_phases(const Cases& cases, PhoneModel phone, OnTraces on_traces,
     });
     return worst_start(samples, cases.segments, drift, random.next());
   };
-  return until_decided(kFewestRounds, most_rounds(cases, phone, inquiry), inquiry.limit, look);
+  return until_decided(kFewestRounds, most_rounds(cases, phone, inquiry), inquiry.limit, 0, look);
 }
 
 Finding worst_by_sample(const Cases& cases, const PhoneModel& phone, OnTraces on_traces,

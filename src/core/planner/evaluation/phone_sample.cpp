@@ -79,6 +79,8 @@ PickSample PhoneSample::draw(std::span<const Pick> picks, std::size_t rounds,
   in_parallel(divide_up(rounds, kRoundsAtOnce), threads_for(cases_->slots.size()), take_turn);
   sample.one_failure =
       std::accumulate(unseen.begin(), unseen.end(), 0.0) / static_cast<double>(rounds * kLanes);
+  // Most failures lie far down the drift, and the few that a sample may miss weigh more.
+  if (PhoneChannel(phone_, 0).drifts()) sample.one_failure *= LeaningDrift::kShifts;
   return sample;
 }
 

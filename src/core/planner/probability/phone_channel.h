@@ -61,8 +61,9 @@ struct PhoneChannel {
 
   // Whether the slots' fates are independent of each other.
   bool is_memoryless() const;
-  // Whether it has a trace or a drift, which no recursion follows and whose paths cannot lean.
-  bool is_only_sampled() const { return trace || (radio && radio->drifts()); }
+  // Whether it has a trace or a drift, which no recursion follows.
+  bool is_only_sampled() const { return trace || drifts(); }
+  bool drifts() const { return radio && radio->drifts(); }
   // Whether the slot is lost to the blur of the phase.
   bool blurs(const UsedSlots& slots, std::uint32_t slot) const;
 

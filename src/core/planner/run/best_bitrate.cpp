@@ -108,11 +108,7 @@ std::optional<CertifiedRun> certified_with_room(Policy policy) {
   }
   std::vector<double> steps{4, 4, 4, 4, 30, 30, 1000, 1000};
   // Under drift, failures fall so slowly that one such step may take all the spare slots.
-  const auto drifts = [](const Group& group) {
-    return group.loss.radio && group.loss.radio->propagation->drift().deviation_db > 0;
-  };
-  if (std::ranges::any_of(policy.problem().scenario().groups, drifts))
-    steps.insert(steps.begin(), {1.05, 1.1, 1.2, 1.4, 2});
+  if (policy.problem().drifts()) steps.insert(steps.begin(), {1.05, 1.1, 1.2, 1.4, 2});
   for (const double more : steps) {
     for (Terms& terms : policy.terms) terms.correction *= more;
     if (settle_prices(policy).ratio > 1) break;

@@ -80,7 +80,7 @@ PathSampler::PathSampler(const UsedSlots& slots, const PathMix& mix, std::uint8_
     }
   }
   if (std::ranges::any_of(links, &std::optional<SeatLink>::has_value))
-    seats_.emplace(links, slots.ms);
+    seats_.emplace(links, slots.ms, mix.rarity);
   for (ChainTable& table : tables_) {
     for (const Chances& turn : table.turns)
       table.scales.push_back(
@@ -142,7 +142,7 @@ void PathSampler::draw(std::uint64_t key, std::uint64_t trace_key, double later_
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
     batch.weight[lane] = weights_.empty() ? 1 : weight_for(lost_to_chains[lane]);
   }
-  if (seats_) seats_->draw(random, batch.heard);
+  if (seats_) seats_->draw(random, batch.heard, batch.weight);
 
   // The words fill the gaps between one word's lanes, and go round the loop from different places.
   Random offsets(Stream::kPlanSearch, {trace_key, trace_key});

@@ -12,7 +12,7 @@
 
 namespace layercast::inline planner {
 
-// No path has a higher weight.
+// No path has a higher weight, unless a drift leans too.
 inline constexpr double kHeaviestPath = kLaneWords;
 
 // Each batch is independent of the others, and its weighted mean of anything is unbiased.
@@ -48,7 +48,7 @@ class PathSampler {
   // The chains, and then the independent loss.
   std::array<ChainTable, PhoneChannel::kChains + 1> tables_;
   std::array<std::shared_ptr<const TraceLanes>, kLaneWords> traces_;
-  // These never lean, since all modes must share the weights.
+  // Only their drift leans, since all modes must share the weights.
   std::optional<SeatLanes> seats_;
   // For each word, the slots that it never hears.
   std::array<std::vector<std::uint32_t>, kLaneWords> blurred_;

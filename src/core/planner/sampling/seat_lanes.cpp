@@ -117,7 +117,7 @@ std::uint64_t SeatLanes::Seat::limits_at(int drift_step) {
   return *known;
 }
 
-SeatLanes::SeatLanes(const Links& links, std::span<const double> slots_ms)
+SeatLanes::SeatLanes(const Links& links, std::span<const double> slots_ms, double rarity)
     : slots_ms_(slots_ms.begin(), slots_ms.end()),
       ticks_(slots_ms.size()),
       edges_(slots_ms.size() + 1) {
@@ -125,6 +125,8 @@ SeatLanes::SeatLanes(const Links& links, std::span<const double> slots_ms)
     seats_.push_back({link});
     seats_.back().limits.resize(link && link->drifts() ? 2 * SlowDrift::kMostSteps + 1 : 1);
   }
+  if (const auto& link = links.front(); rarity < 1 && link && link->drifts() && slots_ms.size() > 1)
+    leaning_.emplace(*link, slots_ms.back() - slots_ms.front(), rarity);
 }
 
 void SeatLanes::count_ticks(const Random& random) {
@@ -177,7 +179,9 @@ bool SeatLanes::turn_to_next(Spells& spells, const Random& random) {
       has_more |= end < slots;
       const std::uint32_t begin = std::exchange(spells.end_slots[lane], end);
       if (begin == end) continue;
-      spells.limits[bit].words[word] = seat.limits_at(drifts ? SlowDrift::draw_step(steps) : 0);
+      int step = drifts ? SlowDrift::draw_step(steps) : 0;
+      if (leaning_) step = leaning_->lower(step, lane, end_ms - slots_ms_.front());
+      spells.limits[bit].words[word] = seat.limits_at(step);
       edges_[begin].words[word] ^= std::uint64_t{1} << bit;
       edges_[end].words[word] ^= std::uint64_t{1} << bit;
       spells.begin = std::min(spells.begin, begin);
@@ -203,7 +207,7 @@ void SeatLanes::lose_in(Spells& spells, std::uint64_t seed, std::span<Lanes> hea
   edges_[spells.end] = {};
 }
 
-void SeatLanes::draw(const Random& random, std::span<Lanes> heard) {
+void SeatLanes::draw(const Random& random, std::span<Lanes> heard, PerLane<float>& weights) {
   if (slots_ms_.empty()) return;
   count_ticks(random.fork(kTickTimes));
   Spells spells;
@@ -219,6 +223,7 @@ void SeatLanes::draw(const Random& random, std::span<Lanes> heard) {
     has_more = turn_to_next(spells, random.fork(kSpellSteps).fork(spell));
     lose_in(spells, random.fork(kTickNumbers).next(), heard);
   }
+  if (leaning_) leaning_->weigh(weights);
 }
 
 }  // namespace layercast::inline planner

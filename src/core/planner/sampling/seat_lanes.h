@@ -13,6 +13,7 @@
 
 #include "core/channel/radio/seat_link.h"
 #include "core/planner/sampling/lanes.h"
+#include "core/planner/sampling/leaning_drift.h"
 
 namespace layercast::inline planner {
 
@@ -21,10 +22,11 @@ class SeatLanes {
   // For each word, or a single one for all.
   using Links = std::vector<std::optional<SeatLink>>;
 
-  SeatLanes(const Links& links, std::span<const double> slots_ms);
+  // With a `rarity` below 1 there is one link, and its drift leans.
+  SeatLanes(const Links& links, std::span<const double> slots_ms, double rarity);
 
-  // Clears the slots that are lost.
-  void draw(const Random& random, std::span<Lanes> heard);
+  // Clears the slots that are lost, and multiplies the weights by the drift's.
+  void draw(const Random& random, std::span<Lanes> heard, PerLane<float>& weights);
 
  private:
   struct Seat {
@@ -43,6 +45,7 @@ class SeatLanes {
 
   std::vector<Seat> seats_;
   std::vector<double> slots_ms_;
+  std::optional<LeaningDrift> leaning_;
   // For each slot, each word's ticks since the first slot.
   std::vector<std::array<std::uint32_t, kLaneWords>> ticks_;
   // For each slot, and one more, the lanes whose spell begins or ends there.
