@@ -104,10 +104,13 @@ std::string obstacle_text(const PlanReport& report) {
   for (const Group& group : scenario.groups) {
     const std::optional<RadioLink> radio = group.assumed.value_or(group.loss).radio;
     if (!radio || group.name != assessment.limiting_group) continue;
+    const double has = radio->seats->at(group.coverage);
+    const double needs = std::ranges::min(radio->thresholds_db);
     seat = fmt::format(
         "The worst covered seat of {} has {:.1f} dB, and the sturdiest mode "
         "needs {:.1f} dB before any fading, drift or other loss.\n",
-        group.name, radio->seats->at(group.coverage), std::ranges::min(radio->thresholds_db));
+        group.name, has, needs);
+    if (has < needs) return "No budget is enough. " + seat;
   }
   return "No budget is enough. Where one fade can outlast a segment and its spread, only longer "
          "segments or a "

@@ -22,13 +22,14 @@ std::vector<std::string> settings_from(const Scenario& was, const AdvisedRun& ad
     set("coding.packets", coding.packets.empty() ? Json() : Json(coding.packets));
   }
   if (coding.scheme != was.coding.scheme) settings.emplace_back("coding.scheme=systematic");
-  if (coding.modes != was.coding.modes) {
+  // A stored run does not say whether the user or the planner chose its bearers and its spread.
+  // Under other settings the planner might choose others.
+  const bool had_bearers = coding.bearers == Bearers::kFixed && !was.coding.modes.empty();
+  if ((had_bearers && !settings.empty()) || advice.modes != was.coding.modes) {
     Json names;
     for (const std::uint8_t mode : coding.modes) names.push_back(advised.modes[mode].name);
     set("coding.mode", names);
   }
-  // A stored run does not say whether the user or the planner chose its spread. Under other
-  // settings the planner might choose another.
   if ((advised.spread_ms && !settings.empty()) || advice.spread_ms != was.spread().ms) {
     set("spread_ms", or_null(advised.spread_ms));
   }

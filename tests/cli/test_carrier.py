@@ -1,6 +1,7 @@
 """Costs as a share of a carrier, and beside block FEC and unicast."""
 
 import csv
+import json
 import math
 from pathlib import Path
 from statistics import fmean
@@ -31,6 +32,19 @@ target_layer = 1
 sinr_db = [0, 20]
 fading = false
 coverage = 0.8
+"""
+DRIFT = """
+carrier = { standard = "lte-broadcast", mhz = 10, mcs = [4, 14] }
+video.layer_kbps = [300, 1000]
+coding.mode = ["mcs-4", "mcs-14"]
+
+[[group]]
+name = "stands"
+phones = 2000
+target_layer = 1
+sinr_db = [11, 30]
+fading = { doppler_hz = 2 }
+drift_db = 3
 """
 BEARERS = ("--set", "coding.mode=['mcs-4','mcs-20']")
 
@@ -85,6 +99,7 @@ def test_a_refusal_names_the_seat_that_no_mode_reaches(layercast: Program, tmp_p
     deaf = ("--set", "group.stands.sinr_db=[-10,20]", "--set", "group.stands.coverage=1")
     text = layercast("plan", write_scenario(tmp_path, SEATS), *deaf, status=3).stdout
     assert "seat of stands has -10.0 dB, and the sturdiest mode needs 2.5 dB" in text
+    assert "longer deadline" not in text
 
 
 def test_each_layer_has_the_seats_above_its_threshold(layercast: Program, tmp_path: Path) -> None:
@@ -99,6 +114,42 @@ def test_each_layer_has_the_seats_above_its_threshold(layercast: Program, tmp_pa
         assert share == pytest.approx(above, abs=0.03)
         assert rows[index][1] == layer["mode"]
         assert float(rows[index][-1][:-1]) == pytest.approx(100 * share, abs=0.011)
+
+
+def test_seats_play_a_rendition_above_one_that_is_not_sent(
+    layercast: Program, tmp_path: Path
+) -> None:
+    """S340"""
+    settings = ("video.renditions=true", "coding.packets=[0,20]", "group.stands.sinr_db=20")
+    words = (*BEARERS, *(f"--set={each}" for each in settings))
+    plan = layercast.json("plan", write_scenario(tmp_path, SEATS), *words)
+    assert [layer["seat_share"] for layer in plan["layers"]] == [1, 1]
+    assert plan["groups"][0]["headroom"]["sinr_db"] == pytest.approx(20 - 15.9, abs=0.3)
+
+
+@pytest.mark.parametrize("weaker", ["carrier.margin_db=5", "group.stands.sinr_db=13"])
+def test_a_frozen_plan_breaks_on_a_weaker_signal_and_is_advised_a_sturdier_bearer(
+    layercast: Program, tmp_path: Path, weaker: str
+) -> None:
+    """S341 and S343"""
+    words = ("simulate", write_scenario(tmp_path, SEATS.replace("[0, 20]", "18")), "--set", weaker)
+    layercast(*words, "--freeze", "--out", tmp_path / "frozen", status=1)
+    advice = json.loads(layercast("advise", tmp_path / "frozen").stdout)
+    assert advice["budget"] == 120
+    layercast(*words, *(f"--set={each}" for each in advice["settings"]), "--out", tmp_path / "next")
+
+
+def test_advice_for_an_event_names_the_bearers_of_its_packets(
+    layercast: Program, tmp_path: Path
+) -> None:
+    """S343"""
+    event = '[[event]]\nat_s = 0\nfor_s = 9\ngroup = "stands"\nloss = 0.7\n'
+    scenario = SEATS.replace("[0, 20]", "18").replace("segments = 4", "segments = 4\nbudget = 16")
+    words = ("simulate", write_scenario(tmp_path, scenario + event))
+    layercast(*words, "--out", tmp_path / "struck", status=1)
+    settings = json.loads(layercast("advise", tmp_path / "struck").stdout)["settings"]
+    assert 'coding.mode=["mcs-20","mcs-20"]' in settings
+    layercast(*words, *(f"--set={each}" for each in settings), "--out", tmp_path / "next")
 
 
 def test_the_page_leads_with_mhz_and_bearers_and_draws_quality_against_sinr(
@@ -148,20 +199,34 @@ def test_a_layer_that_nobody_is_promised_gets_the_bearer_that_most_seats_hear(
 def test_spare_slots_carry_a_further_layer_under_drift(
     layercast: Program, tmp_path: Path, budget: int
 ) -> None:
-    scenario = """
-    carrier = { standard = "lte-broadcast", mhz = 10, mcs = [4, 14] }
-    video.layer_kbps = [300, 1000]
-    coding.mode = ["mcs-4", "mcs-14"]
-    [[group]]
-    name = "stands"
-    phones = 2000
-    target_layer = 1
-    sinr_db = [11, 30]
-    fading = { doppler_hz = 2 }
-    drift_db = 3
-    """
-    plan = layercast.json("plan", write_scenario(tmp_path, scenario), "--set", f"budget={budget}")
+    plan = layercast.json("plan", write_scenario(tmp_path, DRIFT), "--set", f"budget={budget}")
     assert plan["mean_kbps"] > 700
+
+
+def test_the_margin_of_a_sample_under_drift_leaves_room_for_a_further_layer(
+    layercast: Program, tmp_path: Path
+) -> None:
+    """S342"""
+    file = write_scenario(tmp_path, DRIFT.replace("[11, 30]", "[10, 30]"))
+    assert layercast.json("plan", file)["mean_kbps"] > 600
+
+
+def test_fixed_bearers_cost_steady_video_no_slot(layercast: Program, tmp_path: Path) -> None:
+    scenario = """
+    carrier = { standard = "lte-broadcast", mhz = 10, mcs = [4, 11] }
+    video.layer_kbps = [300, 800]
+    [[group]]
+    name = "g"
+    phones = 1000
+    target_layer = 2
+    sinr_db = 17
+    fading = { doppler_hz = 1 }
+    loss = 0.1
+    burst_ms = 60
+    """
+    file = write_scenario(tmp_path, scenario)
+    free = layercast.json("plan", file, "--set", "coding.bearers=free")
+    assert layercast.json("plan", file)["min_budget"] <= free["min_budget"]
 
 
 def test_a_sweep_simulates_on_the_bearers_that_it_planned(

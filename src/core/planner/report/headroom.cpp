@@ -87,7 +87,8 @@ bool keeps_promise(const Scenario& scenario, const Broadcast& broadcast, const G
   };
   const LossModel& model = group.loss;
   const std::vector<WeightedPhone> phones = kinds_of_phone(model, 0, group.coverage);
-  if (phones.empty()) {
+  // Any higher rendition meets the target too.
+  if (phones.empty() || broadcast.are_renditions) {
     return reach_over(broadcast, model, 0, group.coverage, group.target_layer, precision_for(4))
                .chance.back() >= scenario.promise;
   }

@@ -48,9 +48,10 @@ Scenario with_true_channels(Scenario scenario) {
   return scenario;
 }
 
-// With the packets, the spread and the cap left to the planner.
+// With the packets, the spread, the cap and the modes of fixed bearers left to the planner.
 Scenario unconstrained(Scenario scenario) {
   scenario.coding.packets.clear();
+  if (scenario.coding.bearers == Bearers::kFixed) scenario.coding.modes.clear();
   scenario.video.cap.reset();
   scenario.spread_ms.reset();
   scenario.spread_edge = 0;
@@ -212,7 +213,11 @@ class Adviser {
     if (!certified) return std::nullopt;
     const PlannedRun& run = planner.memory().run();
     const Prediction calm = predict(planner.memory().assumed(), run, certified->findings);
-    AdvisedRun advice{scenario, calm.risk, planner.scenario().spread().ms, calm.mean_kbps,
+    AdvisedRun advice{scenario,
+                      calm.risk,
+                      planner.scenario().spread().ms,
+                      planner.scenario().coding.modes,
+                      calm.mean_kbps,
                       most_layers_sent(run)};
     Channels all = channels_;
     all.insert(all.end(), brief_.begin(), brief_.end());

@@ -25,8 +25,9 @@ struct AdvisedRun {
   Scenario scenario;
   // That the run breaks by bad luck all the same.
   double risk = 0;
-  // As the scenario gives it, or as the planner then chooses it.
+  // As the scenario gives them, or as the planner then chooses them for the whole run.
   std::uint32_t spread_ms = 0;
+  std::vector<std::uint8_t> modes;
   // Outside events.
   double mean_kbps = 0;
   // The most that any segment sends.
