@@ -178,3 +178,58 @@ A cut shorter than its proof is never proven. With 200 ms segments and deadlines
 host for 470 ms and got 179 `feed` outcomes. A first-tier host has nobody more to try and could claim
 isolation after 240 ms of silence. We left it: the 600 ms are the margin between hosts that notice a
 short stall of the towers and witnesses that just fail to, and any limit leaves a shorter cut unproven.
+
+## The rules in detail, as of 0.6.0
+
+### Absence
+
+The host seals one batch for each segment, 250 ms after its turn. If a phone that may be present is still decoding
+then, it waits until 250 ms after the deadline. If such a phone is not done when the turn ends, or its receiver has failed, a crash
+from then on leaves the segment unreported. At the end of a run it
+seals the last ones as soon as every phone has its outcome and [the time is confirmed](confirmed-deadlines.md#confirmed-deadlines), or 250 ms later.
+
+A segment's *turn* ends at its deadline or at the end of the next block, whichever comes first. It is as
+long as `deadline_ms` or `segment_ms`, whichever is less, so a spread does not widen it. For a pause,
+`deadline_ms` counts as at least 1 s, since under a short deadline phones are played before the frame ends.
+Phones are absent from a segment if evidence falls in its turn, whatever they
+decoded. So one kill makes a receiver's phones absent from one segment, or two at a boundary. Where the
+host lacked slots, [the verdict](excuses.md#missing-slots) decides instead.
+
+| Evidence | Outcome |
+|---|---|
+| The receiver was killed from outside, until its successor is ready | `down` |
+| The host has just started, until all its receivers are ready | `down` |
+| The receiver aborted, crashed or exited | Present, layer 0, `failed` |
+| The receiver got `SIGKILL` within 3 s of an out-of-memory kill anywhere on the machine | Present; a miss is `in_doubt` |
+| The receiver got a stop signal, a debugger holds it, or its control group is frozen | `paused` |
+| The host stood still: it neither ran, nor waited for a CPU, nor slept by choice | `paused` |
+| Either did so only outside the turn, between the block's opening and its deadline | Present; a miss is `in_doubt` |
+| Run time leapt ahead of the machine's clock | `paused`, from 1 s before the last answer that agreed with the clock, or from the start of [a lapse](confirmed-deadlines.md#confirmed-deadlines) that it shared. That also holds for batches which were sealed by then. Where the turn was over before the leap showed, a miss is `in_doubt`, whatever its cause. |
+| A host with a way to a tower still waited for the start at air time, as after such a freeze | Present; what it lacked then is `in_doubt` |
+| No reading of the run time shows that the decode met its deadline | Layer 0; if present, `in_doubt`. If a kill or a cut kept all readings away, a phone that reached its target is `down` or `cut_off`. |
+| None of these, and no result | Present, layer 0, `missed` |
+
+- Standing still counts from a quarter of `deadline_ms`, or half of what the spread leaves of it if
+  that is less, held between 50 and 250 ms. It is measured
+  by `/proc/thread-self/schedstat`. On a kernel without those counts a wait for the CPU looks the same, so the misses of either are `in_doubt`, and neither counts towards a slow resumption.
+- A host has stood still only if a thread that does nothing but sleep did. Its other threads and its
+  receivers may wait in the kernel, which is overload.
+- The kernel tells a host nothing of a debugger or a freezer. So the host reads the state and the control groups of a
+  receiver that should have been running for 25 ms: every 150 ms, and of 64 receivers at a look.
+- A host tells `run` whenever it has stood still, as in a stall of its machine. The verdict's `events` list that as a
+  `pause` of the host, unless another of its events covers it.
+- `slowest_resume` is the number of segments, rounded up, from a receiver's death until its successor is ready, or
+  from a host's start until it has the run time and all its receivers. A further kill from outside or a pause starts the
+  count again. So does, for a host, a wait for any parent that knows the run: of 0.8 s, or of 0.25 s once it hears other nodes.
+  Of a shorter wait, the time is left out in which the host sat idle with no connection to any node, if that
+  took longer than the handshake after it. A count of over 2 is reported at once in a mark, so no later kill hides it.
+
+### How a host ended
+
+A host that crashes, aborts or ends with an error notes that in `progress`, so its gap is `failed` whoever starts it
+again. A start that fails before it has opened its data directory and its port changes nothing. If the machine's count of
+out-of-memory kills has risen since the host last wrote, the gap is `in_doubt`. The next process syncs
+either finding as it starts. If the machine reboots before that, it is taken for a loss of power.
+
+Its supervisor reports either finding to the collectors at once, in case no process follows. It also keeps a link to each, so a host
+that hangs is not [gone](lost-hosts.md#hosts-that-do-not-come-back). On SIGTERM a host delivers what it has sealed and a goodbye, for at most 2 s.

@@ -65,3 +65,37 @@ for the other. The page says that it is left out.
 A budget that is too small, a planner that was misinformed and bad luck go the same way, without fixed packets. The
 spread is left free: under `--assume-independent` the planner had chosen none, and at that spread long-fades needs
 1,645 slots where `plan` gives 1,177.
+
+## The rules in detail, as of 0.6.0
+
+### The advice
+
+One set of options answers all causes over the air, for all groups. Add it to the command, and leave
+the scenario's channels and events as they are. For `examples/half-time.toml` it looks like this:
+
+```sh
+--set budget=1509 \
+--set 'coding.packets=[387,378,402,341]' \
+--set coding.scheme=systematic \
+--set spread_ms=950
+```
+
+| The run had | The options |
+|---|---|
+| No events | Raise the budget as far as the true channels need, and leave the packets, the spread and the modes of fixed bearers to the planner |
+| Events | Also fix each layer's packets and mode, the spread and a dense code, since the planner never sees an event. They hold each group's worst phone at `plan_for` during its events, so a short event may need less. Layers above every target keep what the run's budget gave them, in further slots |
+
+The scenario is planned under these options before they are shown. The budget is raised, by up to
+two times, until the [risk](planner-search.md#risk) is at most 1%; if that is not enough, the page gives the
+risk. Each event counts in it for the segments that it strikes. The page also names the groups and events
+for which no budget is enough, and advises on the rest. If a layer would no longer be sent, or the mean
+bitrate outside events would fall by over 2%, it says so. A run whose own packets already hold gets no options.
+
+- The verdict and the page come first, and the advice is added to the page. Its search gets 15 times the CPU that planning the
+  run takes, but 20 s at least and 120 s at most. In `run` it also ends `--wait` after the last deadline. If it is given up,
+  the page and a note say so, and [`advise`](../docs/commands.md#advise) finishes it.
+- With events, it plans for the worst phone even under `protect = "group"`.
+- Fixed packets are for each layer's largest size in the run, and a dense code is slower to decode.
+- Events that together touch less of the run than `plan_for` - `promise` are not planned for, but count in the risk.
+- Where two traces or measured chains strike one phone, one is taken as fades of its mean loss and
+  length. Fades from more than three sources are merged. The advice is then an estimate.

@@ -98,3 +98,50 @@ they reached 99.92, 99.84, 99.82 and 99.77%, where 99.92, 99.83, 99.80 and 99.78
   ranks above the bitrate, so the cap then falls, as far as `keep_bytes` lets it.
 - **Rivals in `--compare` send the same cut video.** Else the layers' smallest budget would be for fewer bytes than theirs.
 - **The ladder's buffer** is a fifth of a segment. Any split of the bytes between buffer and rate is safe, and no other was tried.
+
+## The rules in detail, as of 0.6.0
+
+### The cap
+
+Every plan ends with the cap for its budget and spread. This is Kestrel Arena's crowd with a football match, in 1,150 slots:
+
+```text
+The encoder's cap: 1,138 slots in a segment, at 4.659 / 2.799 / 1.867 / 1.294 for each source packet of 1000 / 1000 / 1000 / 1000 bytes.
+```
+
+A segment is within the cap if its layers' source packets, each times the layer's weight, add up to at most those slots. The cap is a close
+estimate of what keeps `plan_for`, and no proof. So the planner certifies each of the scenario's segments, and a live sender asks
+[the library](../docs/library.md#peaks), which certifies each new size and cuts further if it must.
+
+```toml
+[video]
+sizes = "match.csv"
+capped = true
+keep_bytes = 0.95
+```
+
+With `capped`, a segment that is over the cap has all its layers scaled down alike until it fits. `simulate` and `run` send those sizes.
+That match needs 2,426 slots uncut. In 1,150 it keeps 94.8% of its bytes, and its largest peak keeps 46%.
+
+- A video that fits the budget as it is stays whole, unless its [risk](planner-search.md#risk) is high. The cap falls while that lowers the risk.
+- The cap never keeps less than `keep_bytes` of the run's bytes. `min_budget` is the least that keeps that share.
+- With `shed_peaks` too, targets are shed only once the cap can fall no further.
+
+| Field | Meaning |
+|---|---|
+| `cap` | In `plan --json`: `slots`, and for each layer its `slots_per_packet` and the `packet_bytes` in which its packets are counted. A layer that nobody is promised weighs 0. Null if nothing is promised, if no budget or no video keeps the promises, or with `coding.packets`. |
+| `trimmed` | In `plan --json` and the verdict: how many `segments` are cut, `bytes_kept` as a share of the run's bytes, and `worst_cut`, the largest share that one segment loses. Null without `capped`. |
+
+`capped` does not go with `files` or `coding.packets`. In `--compare`, every approach sends the video as it is cut for your budget.
+Layercast counts bytes, and does not judge the picture.
+
+### The ladder
+
+`ladder` scales the scenario's mean sizes alike, to the largest that keep `plan_for` in every segment, to 0.25%. It prints them as
+`layer_kbps` for the scenario, and as `-maxrate` and `-bufsize` for each layer's own bytes.
+
+In one segment an encoder can give its whole buffer and what its rate adds meanwhile. So the buffer gets a fifth of the layer's bytes, and
+the rate the rest. The buffer then holds a frame only if a segment has at least four. For [imported](../docs/commands.md#import) video, the first segment's
+container is taken off before that. x264 and x265 keep to these options. libvpx does not, so check any other encoder's sizes.
+
+The ladder leaves no slots to spare, and none for a layer or rendition that nobody is promised. Plan it to see a small crowd's risk.

@@ -88,3 +88,38 @@ real unicast link has: more data elements, several antennas, and a mode that fol
 With a cap, unicast and block FEC send the video that the plan's cap leaves. With renditions, each sends the one that is wanted.
 Either way they need the same slots beside renditions as beside layers of the same quality.
 What one mode for each phone costs unicast under drift was not measured.
+
+## The rules in detail, as of 0.6.0
+
+### Bearers
+
+| `coding.bearers` | A layer's mode | Default |
+|---|---|---|
+| `"fixed"` | Stays the same for the whole run. | With a `standard` |
+| `"free"` | Is chosen for each segment. | Otherwise |
+
+Fixed modes are chosen for the smallest budget, in the segment that needs most. A larger budget buys more
+FEC in the same modes. On a carrier, a layer that nobody is promised gets the mode that gives most bitrate in all of
+its slots. To choose them yourself, set `coding.mode`, and do so whenever you set `coding.packets`.
+
+### Comparisons
+
+`--compare` gives each approach's smallest budget, and its mean bitrate and worst phone at your
+budget on the true channels, over the whole run. Each may spread and choose its modes as the plan does,
+and is planned for the channels that the planner was told of.
+
+| Approach | Sends |
+|---|---|
+| `layered` | The plan itself. |
+| `one-stream` | The best promised quality to everyone. At your budget, the largest stream that every promised group can decode. |
+| `equal-overhead` | The layers, with packets in proportion to their sizes. |
+| `simulcast` | A whole stream for each promised quality. A phone plays the best that it decodes. |
+| `renditions` | With [`video.renditions`](../docs/model.md#renditions), the plan itself. `layered` is then a rival, in place of `simulcast`. |
+| `independent-loss` | The plan of `--assume-independent`. Its smallest budget is the one that it believes in. |
+| `no-spread` | The plan with `spread_ms = 0`. |
+| `block-fec` | What FLUTE with Raptor sends: `one-stream` in one mode, with each segment a block in its own frame. Dense GF(256) rows stand for an ideal code. |
+| `unicast` | Each judged phone its own target, in the mode that suits it, at 1 / (1 − loss) slots a packet. Its budget is that of the largest segment. With `shed_peaks` it leaves out the largest 1 − `plan_for` of them. It has no margin for bad luck. In too few slots it serves as many phones as fit. |
+
+A stream of its own needs 1 / (1 + `video.layering_overhead`) of the layers' bytes for the same
+picture, and is credited with their bitrate. `--compare` also prints the overhead from which
+simulcast needs no more slots than the layers.

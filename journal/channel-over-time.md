@@ -91,3 +91,45 @@ A phone learns a slot's mode from its header, so while a block is on air it know
 word's extra losses have a stream of their own, which makes a slot's fate independent of which other
 slots are drawn with it. A slot of unknown mode counts as heard if any mode might be heard in it, so
 a phone never gives up on a slot that could yet help it.
+
+## The rules in detail, as of 0.6.0
+
+### One process over the whole run
+
+A phone's losses are a pure function of the seed, the phone and the time. They do not depend on
+which segment owns a slot, so a fade runs on into the next segment, and two interleaved segments
+see the same fades. Any moment costs the same to find, so a restarted receiver and `explain` replay
+nothing of the past.
+
+Every model but a trace is a chain with a good and a bad state, which starts the run in its
+stationary law. Let s be its share of bad time and L its memory between two slots. Between them it
+turns bad with chance s (1 - L), and good with chance (1 - s)(1 - L).
+
+| Model | s | L | Its clock |
+|---|---|---|---|
+| `loss` | `loss` | 0 | |
+| `burst_ms`, `shared_fades` | `loss` | exp(-t / (`burst_ms` (1 - s))) after a time t | Runs on in the pauses of `air` |
+| `burst_packets` | `loss` | (1 - 1 / (`burst_packets` (1 - s)))^n after n slots | Counts every slot on air, whoever owns it |
+| `gilbert_elliott` | p / (p + r) | (1 - p - r)^n after n slots | The same |
+| with `step_ms` | p / (p + r) | (1 - p - r)^n after n steps | Runs on in the pauses. Each phone's steps have a seeded phase. |
+
+`loss_good` and `loss_bad` apply to each slot by itself, also with `step_ms`. A trace is read at
+each slot's own time, in a loop that each phone starts at a seeded offset.
+
+Fades of `burst_ms` are exponential, so the longest of n is about `burst_ms` ln n. With
+`loss = 0.005` and `burst_ms = 5000`, 1,000 phones meet 600 fades in ten minutes, and somebody
+stalls for about half a minute.
+
+### What stays the same between two scenarios
+
+With the same seed, this makes comparisons sharper than chance alone would allow.
+
+| Changed | A phone keeps |
+|---|---|
+| `spread_ms`, `deadline_ms` or the plan | Its chains' states and its traces. Losses that are drawn for each slot are drawn anew. |
+| `budget` or `air` | Its traces, and its fades in time as long as they are many slots apart |
+| An event added at the end of the list, or shared fades | All its other losses |
+
+### Runs stored by 0.2.0
+
+In those runs every chain started afresh with each segment. `explain` replays them that way.

@@ -36,3 +36,24 @@ Each is one run, on cores of their own of a busy machine.
 Those misses were 31 groups of at most one cohort each, on slow and fast hosts alike. Six to eleven hosts shared a core, and receivers take turns only within one host.
 So a core that is held up soon costs a cohort its margin. The cause was not proved: the first run did not record delays of single cores, and the second had only one, of 41 ms.
 The first was also offered a fifth fewer phones, so the machine was slower then.
+
+## The rules in detail, as of 0.6.0
+
+### A match on cheap machines
+
+```sh
+tests/promises/check match full --out out/match                  # must end `kept`
+tests/promises/check match full --failing-feed --out out/unfed   # must end `broken`
+```
+
+A pool of hosts runs under its supervisors, in three zones. Half of them have half the speed. Hosts are lost with and without notice, relays among them,
+and some get successors on empty disks at new addresses. At half-time a zone with a tower is cut off, and later the other tower moves to a new address.
+
+| Size | Hosts | Dead at the start | Lost | Replaced | Segments | Load | Promise | Cores |
+|---|---|---|---|---|---|---|---|---|
+| `full` | 200 | 10 | 20 | 5 | 300 | 50% | 99% | 32 |
+| `medium` | 70 | 4 | 8 | 2 | 120 | 50% | 98% | 12 |
+| `small`, which the tests run | 24 | 2 | 4 | 2 | 48 | 10% | 95% | 5 |
+
+The verdict must come within 15 s of the last deadline, and every phone must equal `simulate` wherever no fault struck its host.
+A recount from the stored batches and the log of faults must reach the same verdict. `delays.csv` says when a core kept a thread waiting.

@@ -295,3 +295,179 @@ Three old checks would have gone slack unnoticed, since a small crowd does not f
 - A look four times a second saw any early slot, because slots were always coming. A block that is 100 ms early shows to two looks in five. The lab now also looks 5 ms before each opening.
 - A deadline of 200 ms gives the feed a head start of 800 ms. So the schedules with no slack count a block that is late for its opening as lacking slots.
 - A host that waits for the lower bound on run time no longer loses an outcome. The lab looks for the block 150 ms after its opening.
+
+## The rules in detail, as of 0.6.0
+
+### How they are checked
+
+The **lab** gives each node a network namespace and a disk, strikes them, and logs when it did. The
+**recorder** listens to both towers, reads each store member four times a second, and gets a copy of every
+acknowledgement that a collector sends. The **judge** works out from the lab's log who could hear whom, and so
+which phones and segments the faults can excuse. Every other outcome must equal that of `simulate`.
+
+| Rule | What must hold | How the judge knows |
+|---|---|---|
+| true layers | A phone has no more layers than its channel allows, and their bytes are the source's. | It compares with `simulate`, and decodes a sample again with `explain --dump`. |
+| one plan | Each segment has one plan, and both towers send the same bytes. | It compares what towers sent, members stored and hosts heard. |
+| commit before sending | A plan is in the store before its first packet leaves, and stays there. | It reads the store after that packet, and again after the run. |
+| no block before its opening | Receivers see no packet of a block before its [opening](cohorts.md#cohorts) on the block's clock. That clock never goes back, and is at most 0.5 s ahead. | The lab reads packets and clocks in the hosts' shared memory: four times a second, and 5 ms before each opening. |
+| margin | A cohort has no more than the margin, no second try, and no work done before its clock starts. | The lab stops receivers among their phones for just over the margin. Nine stops in ten must cost a phone a layer, as far as chance allows, and none may cost over 64 phones. |
+| lost air time stays lost | A tower does not send a segment whose whole air time it slept through. | The recorder would hear it. |
+| isolation | A fault elsewhere changes nothing for a phone. Nor does a cut of its host, or a pause of the towers, of up to 1.2 s. | Its outcome equals the simulated one, and its host lacked no slot. With a short deadline and no spread, it had them all by the opening. |
+| resume within 2 segments | A phone is right again from the second segment after its fault ended. | The same. |
+| promised share | Each group keeps its promise, leaving out segments past the limits of promise 3. | It counts, and forgives only the bad luck that the simulation shares. |
+| deadline | A receiver that was stopped until after a deadline has no layer of that segment. No block's clock is behind run time. | The lab stopped it, and reads the clocks. |
+| absence by evidence | A phone is absent only for a fault of that kind on its own receiver or host, and from no segment with a slot that was never on air. A pause of up to 1.2 s excuses only its own turn. A host is not `down` where it ran. It is `cut_off`, with all its phones, only if it had neither the feed nor a collector while a tower or a fed host had one. A collector that is cut off from all of those is none. | The lab's log, and the nodes' addresses. |
+| absence by evidence, for a lost host | It is `gone` only from blocks that reached another host and, unless it had notice, left wholly after it did. Once a block has passed with no fault near, it must be. | The same. |
+| a plain absence is no miss | What a phone loses to a long pause or cut does not count against its group, unless other faults leave a doubt. A dead host has no sure miss unless the towers may have been silent. A host that cannot have had a block's last slot is absent, even if its phones decoded. | The same. |
+| honest cause | A fault is never blamed on the radio or the code. Nor are a starved host and silent towers blamed on the feed. No slot is given up before its block's end. A miss is `in_doubt` only if its host was dead, paused or heard no collector, and other faults came near the witnesses or shared in the loss. | The cause of each outcome that differs from the simulated one. |
+| durable reports | What a collector acknowledged is on its disk after a crash, in the export unchanged, and on two disks at the end. | It reads the disks of killed collectors. |
+| counted once, honest verdict | No outcome is repeated, and the verdict's counts and word are right. | It counts the export itself. |
+| recovery | No node ends by itself. The store is back within 4 s of losing one member, and within 15 s after all have returned. | The lab and the recorder watch. |
+| strangers refused | No port answers without the cluster's keys, and no forged message is believed. | The lab knocks, and forges datagrams. |
+| enough evidence | The recorder saw the time, packets, plans and acknowledgements. | An empty record must not pass. |
+
+Equal proposals would hide a broken commit. So in every schedule that strikes a tower or the store, the
+second tower is a *rival*: it plans as if there were no bursts, with the run's own spread. The judge compares
+each segment with the simulation whose plan was stored. `kestrel_arena` also runs without a rival, whose plans
+may break the promise at that budget.
+
+The lab's cuts spare the operator, so a host that is cut off still has its clock confirmed. Cases in `tests/cases` cut that link too.
+The lab cannot step a wall clock or freeze a machine with its clock, which needs separate machines. The judge
+excuses no plan that was lost with all its disks. It also reports the misses that other work on the machine
+causes, so start a long run under `setsid`, or on cores of its own.
+
+### Chance
+
+Faults, forgeries and the crowd have fixed seeds. The other draws are on record:
+
+| Draw | Where |
+|---|---|
+| Each packet that a bad network lost, repeated or reordered | The trial's `draws.csv`, with the first 40 bytes after its IP header |
+| etcd's leader | That member's log: `leads etcd in term 2` |
+| The run's id | `run/run.json` |
+| A property test's seed | Its output. `RC_PARAMS=seed=N` repeats it. |
+
+### Running the checker
+
+It needs a whole build, whose `layercast` is in `build` or named by `--program`, and a kernel that lets users
+make namespaces and TUN devices, and has `nfnetlink_log`. It needs no root.
+
+```sh
+ctest --test-dir build -j "$(nproc)" -L promises     # every schedule and planted bug
+tests/promises/check trial etcd_trap --out out/trap  # one schedule, keeping its logs
+tests/promises/check planted --out out/planted       # each planted bug, built and caught
+tests/promises/check random examples/kestrel-arena.toml --segments 600 --seed 7 --out out/long
+tests/promises/check calm examples/kestrel-arena.toml --segments 30 --phones 4000 \
+  --hosts 100 --receivers-per-host 40 --out out/wide  # no faults
+```
+
+The schedules are in `tests/promises/schedules.py`.
+
+| They cover | Such as |
+|---|---|
+| Each role | Kills, pauses, and cuts in both directions or in one |
+| Disks | Wiped, rewound, full, slow and hanging ones, and a flipped bit in a ledger |
+| Lost machines | Hosts and a zone lost for good, with and without notice, and replacements |
+| The back end | Both towers down or behind, a long store outage, a rewound member that would form a quorum, all collectors down for a minute |
+| The feed | Every first-tier relay down, a rack of hosts cut off, a back end that loses its link to all hosts, a lone host |
+| Faults that overlap | Pauses, cuts and restarts of hosts while the back end fails, cuts while collectors are down or share a machine, a crash with a full disk |
+| The operator | Its death, the loss of its disk, and another run before the first is fetched |
+| Cohorts | Receivers stopped at work; kills, cuts and pauses with a margin of 50 ms |
+| The rest | Modes, overload, strangers and bad networks |
+
+`random` and `calm` take `--set` as `run` does, and have a rival tower with `--rival-towers`.
+`random` stays within the limits of promise 3 unless it is `--reckless`. With `--entangled`, each fault of a host gets a second near one of its edges, which may cut only some
+peers, and the operator dies. A host's wiped or rewound
+disk leaves a gap, so use `--without wipe rewind` for a run that should end `kept`. Beside
+`findings.json` it writes `faults.csv` and `usage.csv`. That has each node's memory and disk, and the
+own memory of each host's largest receiver, every 30 s.
+
+### A bad network
+
+These options of `random` and `calm` hold for every packet between two nodes, from before the nodes
+start. They excuse no phone. The operator and the recorder are spared.
+
+| Option | Each packet, each way |
+|---|---|
+| `--loss 0.01` | Is lost with this chance |
+| `--delay-ms 10` | Takes this long |
+| `--reordering 0.05` | Takes 10 ms longer with this chance |
+| `--duplication 0.02` | Has a copy, which is not delayed, with this chance |
+
+With any of them, packets are at most 1,500 bytes long and cross one by one. Schedules can also block
+UDP or drop long datagrams, and `random` blocks a node's UDP now and then. The findings count the
+bytes that reached the hosts in datagrams and over TCP.
+
+### Planted bugs
+
+Each is a patch in `tests/promises/planted`. The tests compile the one file that it changes, link that
+into a copy of the programs, and require the judge to catch it. Each must also fail the unit test that `bugs.py` names,
+which `test_planted_quickly.py` checks without a trial.
+
+| Bug | Schedule | Rule that catches it |
+|---|---|---|
+| Verification is skipped | `corruption` | true layers |
+| A plan is sent although the store does not answer | `towers_cut_from_store` | commit before sending |
+| A bundle is sent 2 s before its commit | `partial_coverage` | commit before sending |
+| A block is released 20 ms early | `partial_coverage` | no block before its opening |
+| Missing slots are given up at the opening | `towers_pause_past_the_lead` | honest cause |
+| An early opening comes out of the lead | `head_start_beyond_the_lead` | isolation |
+| A cohort gets one and a half margins | `cohorts_stopped` | margin |
+| A late cohort is played again | `cohorts_stopped` | margin |
+| A plan is overwritten | `towers` | one plan |
+| The store is rebuilt from one ledger alone | `etcd_trap` | commit before sending |
+| A ledger that cannot be opened is not set aside | `ledger_bits_flip` | recovery |
+| A tower that is behind never skips | `towers_fall_behind` | The schedule: no segment gets on air again |
+| A tower commits one plan at a time | `slow_store` | The schedule: segments go off air |
+| A new run deletes the last one's plans | `two_runs` | true layers |
+| A late decode is called on time | `receivers` | deadline |
+| A block's clock follows the lower bound | `operator_dies` | deadline |
+| Blocks wait for the lower bound | `operator_dies` | The schedule: a whole block is not in the ring 150 ms after its opening |
+| An acknowledgement precedes the sync | `collectors` | durable reports |
+| One batch is counted twice | `corruption` | counted once |
+| Overload is called absence | `overload` | absence by evidence |
+| A brief pause excuses missing slots | `small_faults_while_the_feed_fails` | absence by evidence |
+| A dead host is absent although nothing was on air | `small_faults_while_towers_are_dead` | absence by evidence |
+| So is one that was paused or cut off | `whole_blocks_away_while_towers_are_dead` | absence by evidence |
+| A host that the collectors hear is gone | `replacement_finds_no_feed` | absence by evidence |
+| Dead collectors prove a cut | `feed_cut_with_all_collectors_out` | absence by evidence |
+| A collector on a tower's machine proves a cut | `feed_cut_with_a_collector_beside_a_tower` | absence by evidence |
+| Reports that a full disk lost count as `down` | `failing_disks_cut_from_the_collectors` | absence by evidence |
+| A disk that hung is believed about when its host died | `failing_disks_cut_from_the_collectors` | absence by evidence |
+| A datagram with a wrong tag is believed | `forgeries_come_first` | strangers refused |
+
+### On separate machines
+
+Start the recorder before the run, on a machine that no fault will strike and that has the
+operator's keys. It needs `protoc`, and Python's numpy, protobuf, xxhash and zstandard.
+
+```sh
+tests/promises/check record cluster history & recorder=$!
+layercast run match.toml --cluster cluster --out run
+kill $recorder; wait $recorder      # while the nodes still run: it reads their final state
+layercast simulate match.toml --out simulation
+tests/promises/check judge run history simulation --faults faults.csv --slack 0.5
+```
+
+To have a rival, start `tower-2` with `--assume-independent`. After the run, `build/rival_simulation run rival`
+simulates its plans, and the judge takes `rival` after `simulation`. If the operator is struck, fetch the run with
+[`report --cluster`](fetching-runs.md#fetch-a-run) before the recorder ends.
+
+`faults.csv` has a row for each node that was struck. A cut may be logged at either end, and needs a row for each
+node of a machine. Times are the recorder's Unix seconds, and `--slack` says how far they may be off. Only the lab can
+look into a host's memory, so the rules on a block's clock are not checked here.
+
+```csv
+node,kind,start,end,peers
+tower-1,kill,1799105274.2,1799105280.9,
+host-7,cut,1799105301.0,1799105306.5,tower store-2
+host-9/0,pause,1799105310.4,1799105312.0,
+```
+
+| Column | Meaning |
+|---|---|
+| `node` | A node, `operator`, or `machine` for a [stall](machine-stalls.md#stalls-of-the-machine). `host-9/0` is that host's first receiver, `host-9/*` all of them, and `host-9/host` its own process alone. |
+| `kind` | `kill`, `power`, `wipe`, `notice` (SIGTERM and a wipe), `rewind` or `flip` (a bit of its databases); `pause`; `cut`, `mute` (what it sends is lost) or `deaf`; `full`, `slow`, `stall` or `cold` (its disk; the last slows the first read of each video file); `starve` (its CPU). `clock`, `stranger` and `no_udp` excuse nothing. |
+| `end` | When it was started again, resumed or healed. Empty for never. |
+| `peers` | Optional. The nodes or roles on the other side of a cut. Empty for all. |

@@ -6,7 +6,7 @@ On 30 machines, 0.3.0 gave a false `kept` in three ways, and broke a long run wh
 were to be checked on at least 20 machines, by a checker that had written none of them.
 
 **That check is still owed.** Three requests for machines, of 90, 30 and 20, all failed. Everything below ran in
-the [lab](../docs/promises.md#how-they-are-checked), on one machine. So it says nothing about clocks that differ, real
+the [lab](checker.md#how-they-are-checked), on one machine. So it says nothing about clocks that differ, real
 disks and power losses, or hosts of unequal speed.
 
 ## Method

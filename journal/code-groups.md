@@ -22,7 +22,7 @@ Both were built with real bytes, the real channel and the same hash, and ran on 
 schedule, spread over 750 ms. Kestrel Arena had 191, 264, 248 and 347 packets, and the tight cell 88,
 155, 187 and 300.
 
-- **Groups and global rows** ([docs/coding.md](../docs/coding.md)). g:G by layer was 6:70, 10:72,
+- **Groups and global rows** ([coding version 2](stored-runs.md#earlier-versions)). g:G by layer was 6:70, 10:72,
   9:35 and 9:17 for Kestrel, and 3:27, 5:32, 5:21 and 5:16 for the tight cell.
 - **Graded XOR** (`code-groups-graded-xor.patch`). With q the share of repair packets, row weights
   rise geometrically from 2.5/q to 8/q, and 8N/K rows are dense. The decoder peels the lightest row

@@ -125,3 +125,30 @@ One forced run of each at 9133243, with a spread of 950 and 30 receivers, on 32 
 
 Both goals are missed. With the other vCPUs idle, a Kestrel phone takes 18.6 µs in `simulate`. The hash has 25% of that, and XORs 29%. Filling the machine makes each vCPU 1.6 times as slow, as if two shared a core.
 So 30 receivers end near 950,000 phones with no slack. Football's mean would fit, and its peaks do not.
+
+## The rules in detail, as of 0.6.0
+
+### Cohorts
+
+A real phone has a CPU of its own, and the *margin* in which to use it: `deadline_ms` less the spread. Simulated phones share
+cores, so they take turns, in *cohorts* of 1 to 64. The feed brings a block seconds before its end on air, so each cohort's
+clock can run ahead of run time: the cohort's start stands for the block's end.
+
+```
+ frame begins        opening                            block ends   deadline
+      |-----------------|------------------------------------|-margin-|---> run time
+                        |-margin-|      the first cohort
+                           |-margin-|   the second, as soon as the first is done
+```
+
+A layer counts only if it is verified **within the margin of its cohort's start, in wall time, and before the deadline.**
+Otherwise the phone keeps the layers below, with the cause `missed`, and gets no second try. So a stall that outlasts the margin costs
+each receiver one cohort. The verdict's `latency_ms` counts from the cohort's start, and never exceeds the margin.
+
+| | |
+|---|---|
+| Opening | A whole block is published at its frame's end. If `deadline_ms` is below `segment_ms`, that is earlier by the difference, which is the [head start](lead.md#the-head-start). So a crowd always has `segment_ms` for a segment's work. |
+| A late block | Is published once it is whole, or at its end on air with what it has. If that leaves less than `segment_ms`, it takes the host's [excuse](excuses.md#why-slots-were-missing). Without one, misses are `feed` or `off_air`, up to the share of that time which was lost. |
+| A cohort's size | What takes an eighth of the margin, by the wall time of the last cohorts. In each segment it starts at one phone, and at most doubles. |
+| Order | Every cohort mixes the groups, and each segment starts with other phones. So overload favours nobody. |
+| Receivers that share a core | Take turns in waves, over four fifths of `segment_ms`, or what a late block leaves. A wave has one receiver on a core for each 32 ms of margin, and each group is spread over the waves. Hosts share their cores if they are listed at one address, or run on the same CPUs and network. |

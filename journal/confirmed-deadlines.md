@@ -85,3 +85,46 @@ segment 3 s after the deadline. A record of the same segment will not do: a towe
   every batch needs a mark.
 - Without the operator, a batch can stay in doubt if the hops to the towers add more delay than its last decode had to spare, and the operator was too far away to show how that delay is split.
   Running the blocks' clocks by the readings would cure that, but would move deadlines whenever an answer is slow. It was not built.
+
+## The rules in detail, as of 0.6.0
+
+### Confirmed deadlines
+
+A machine that is frozen with its clock sees nothing of it, so a host's own clock cannot show that a decode was on time.
+A layer counts only with a *reading*: an upper bound on run time, taken after the decode, by which the decode met its
+deadline.
+
+| Who answers | Gives as a reading |
+|---|---|
+| The operator | Its own time, once a tower that it asked afterwards is at most 50 ms ahead of it. |
+| A tower | The operator's last reading, or its own upper bound for that instant if that is tighter. After 2.5 s without one, or if the operator is outvoted or not prompt, its own upper bound as of the last question to which the operator, the other tower or two members promptly agreed. If the operator's reading is newer than that, it gives that unchanged. |
+| A relay | The latest that it has, with its age |
+
+An answer is *prompt* if it comes no later than the asker's clock expects, give or take 50 ms and that peer's quickest round trip.
+
+A peer's reading is ignored unless it outvotes the peers that are ahead of it. A host asks as each turn ends, so it
+usually has a reading before it seals the batch. Otherwise the batch says when it was decoded, and the host reports a
+reading in a mark as soon as it gets one, also after the run. So does its successor, whose reading counts if the
+machine has not rebooted. A tower also says how the times of its last eight runs relate to the present one, so a host that is back
+only for a later run can still confirm its batches. Until then the batch's phones have layer 0, and the present ones are [`in_doubt`](doubt.md#doubt).
+
+If that boot never gets a reading again, because the host was killed or cut off, the phones that had reached their target are `down` or `cut_off`.
+They were on time or else stood still, so that hides no miss. Those that the radio kept below it are `in_doubt`.
+
+Every reading has the word of a tower and of another keeper. So neither a tower nor the operator confirms anything by being frozen along
+with the hosts. If both freeze, the broadcast has stood still, and so has run time. If both towers are gone for good, the batches since their
+last answer stay in doubt.
+
+A tower and two members can freeze along with a host. So for the time since the operator or the other tower last agreed, a reading speaks for its own tower alone.
+A decode needs the word of each tower that has a record of the segment 3 s after its deadline, or of the run's last.
+
+A node whose clock leaps also tells its *lapse* in every answer: the run times in which it may have been behind. A tower's or a member's begins when a peer that is now ahead
+last agreed with it. A node that has leapt too, and had last agreed with that peer within the lapse, takes on its start. A host then
+[takes back](../docs/internals/nodes.md#receivers) what it sealed since, unless the decodes had more to spare than the leap.
+
+A batch goes by its last decode. A reading is looser by the time that its question took, so a host takes off two parts of that:
+
+- The least that a question to this parent takes, as far as the operator's readings have shown it.
+- Any growth of the round trip while answers stay prompt, less what they are late by.
+
+If the rest is more than the decode had to spare, the batch can stay in doubt.

@@ -93,3 +93,31 @@ a paused child or a short cut gives one.
 About 750 lines in `src/net`, 5% more bytes on a clean network and 14% at 1% loss, and a UDP port to
 open. Heartbeats and requests still stall behind a lost TCP packet. `datagrams-rivals.patch` has the
 losers.
+
+## The rules in detail, as of 0.6.0
+
+### Datagrams
+
+Between machines, a bundle travels as one burst of UDP datagrams with Reed-Solomon repairs, so a lost
+packet delays nothing. The repairs end with the hop: each host passes on the very bundle that the tower
+made, and works out its repairs once for all children. Everything else stays on the link's TCP
+connection.
+
+| | |
+|---|---|
+| Addresses | Those of the TCP connection, with the same ports |
+| Size | One TCP segment, and at most 1,452 bytes |
+| Secrecy | AES-128-GCM, with keys from the connection's handshake. Forged and repeated datagrams are dropped. |
+| Repairs | Enough to lose one bundle in 10,000 at the loss that the child reports twice a second. For 38 datagrams, a bundle of Kestrel Arena at 2,500 slots, that is 1 on a clean link, 4 at 1% and 9 at 5%. |
+| A lost bundle | Is fetched like any hole. A parent sends a child each bundle as datagrams once, and by TCP after that. |
+
+A link streams by TCP whenever datagrams will not do, with no setting:
+
+- Both ends have the same address, or the bundle would take more than 200 datagrams.
+- The child has confirmed no datagram for 1.5 s, as behind a firewall or a NAT. Its first confirmation
+  brings them back.
+- More than a fifth of them were lost for 1.5 s. Datagrams have no congestion control, so they then rest
+  for 30 s.
+
+TCP alone is enough on a clean network. With delay and loss it fills a one-core relay, whose receivers
+then miss deadlines, and the feed can fall behind.

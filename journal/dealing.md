@@ -65,3 +65,32 @@ that same silence.
 
 - Phones do not move during a run. At a9fce7b, speed that changed on rented machines cost three hosts of 55 some outcomes at the full offer, and none at 79%.
 - A restarted host whose three first candidates were all left out has to search for the run, which begins after 400 ms.
+
+## The rules in detail, as of 0.6.0
+
+### Rehearse
+
+```sh
+layercast run examples/kestrel-arena.toml --cluster arena --out first-try
+layercast stop arena      # takes the run off the air; what was reported can still be fetched
+```
+
+1. `run` waits for a tower, two collectors and nine tenths of the hosts, or `--min-hosts`. It leaves out the other hosts once none has
+   come for 5 s. They get no phones, and the verdict names them in `hosts_left_out`.
+2. One host of each machine times the scenario's dearest segment. That gives each host's *room*: the phones that it can carry beside its
+   relaying. A crowd that does not fit is refused with one that does, unless you give `--fit` or `--force`.
+3. It deals the phones evenly if that leaves each host half of its room, and otherwise by their room. `export --hosts` shows who had which.
+4. It stores the settings, waits until the nodes are ready, and starts the clock. If a host fails meanwhile, it deals again without it.
+5. It copies reports and plans into `--out` as they come.
+
+It can do without one member, one tower and one collector, whether that is dead or hindered, as by a full disk. It waits 5 s for each,
+and names it. Ctrl-C ends the command, but leaves the run on air.
+
+- Each host starts 40 receivers, or `--receivers-per-host`.
+- Phones stay where they were dealt. A machine that slows down during the run shows as `missed`.
+- A video's `files` must be at the same path on both towers.
+
+Nodes serve one run after another, and a new run takes the air from the one before. While that is on air, the nodes first try the new
+one beside it: towers plan its first segments from their video, hosts start receivers for it, and both write to their disks. If too few
+pass within `--wait`, `run` exits with status 4 and the other run stays on air. Only a node that fails in the seconds between
+this trial and air time can cost both runs.

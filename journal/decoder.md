@@ -84,3 +84,52 @@ side on three cores. The dense code ran for 6 segments and the others for 30. Th
 We first timed the tight cell over 10 segments to save time, got 62.9, and went looking for a
 slowdown in `simulate`. There was none. All phones hear the same coefficients, so one bad draw can
 sink a short run, and the planner answers with denser rows.
+
+## Measurements from before 0.6.0 was finished
+
+### One layer
+
+`bench/run sizes` times one layer under independent loss, over codes, packet sizes, layer sizes and
+losses, beside the peer and what the planner's cost model expects.
+
+To time an allocation of your own, give it to `phone_bench`, which `bench/run` builds:
+
+```sh
+build/bench/phone_bench examples/kestrel-arena.toml --segments 8 --phones 3000 \
+  --set budget=1028 --set spread_ms=750 --packets 187,257,242,342 --shuffled
+```
+
+## The rules in detail, as of 0.6.0
+
+### What a phone does
+
+1. Its channel decides which slots it hears, and which of those have a flipped bit. It gets a
+   private copy of such a packet, with the bit flipped.
+2. From the base up, it takes the first copy that it heard of each source packet, and recovers the
+   others from as many repair packets, which it chooses by its losses alone.
+3. It hashes all the layer's bytes, received and recovered.
+4. It stops at the first layer that it cannot verify, whatever its target.
+
+| Cause | When |
+|---|---|
+| `none` | Every layer is verified. |
+| `loss` | It heard fewer than K different packets of the layer. Copies count once. |
+| `rank` | It heard K or more, but their rank is lower: by chance, or because its XOR rows leave more than its dense rows cover. |
+| `failed` | The hash differs. It does not try again with other packets. |
+| `missed` | The layer was verified after the deadline. |
+| `feed` | It ran short, and its channel would have let through a slot that the simulator lacks. |
+
+A layer is built from exactly K packets, so with `corrupt = c` it fails verification with chance
+1 - (1 - c)^K.
+
+The phones of one process share the packets, an index of their headers and the coefficients that
+follow from those. They share no solved system, recovered byte or hash. Indexing drops and counts
+packets with a damaged header and those of another run, segment or plan. The segment's plan is the
+one that most of its packets name.
+
+A process with many phones plays up to 64 in a batch, which go up the layers together. Each solves a
+layer's XOR rows into a short program of its own. They then take turns to run those over one *strip*,
+the same few hundred bytes of every packet, which stays in the cache, and hash it at once. A phone
+with a flipped bit decodes alone. Outcomes are the same as one by one.
+
+[The library](../docs/library.md) gives a layer with the packet that makes its rank full.

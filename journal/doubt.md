@@ -114,3 +114,31 @@ were really down for that long, so `broken` was true.
 | 10 hosts | The same | 5 |
 | 3 hosts and both towers; 10 hosts | 5 | 1; 1 |
 | 2 hosts, and both towers 0.18 or 0.32 s later | 2 | 1 |
+
+## The rules in detail, as of 0.6.0
+
+### Doubt
+
+A claim that is neither proven nor refuted leaves its phones present, and their misses `in_doubt`. If the
+promise holds even so, the run is `kept`. If a group falls short only by them, it is `incomplete`, and the
+reason names the hosts, the segments and which of these it was:
+
+| In doubt | Such as |
+|---|---|
+| No collector bears out a cut or a gap | A host loses power while all three collectors are down |
+| A host without a feed heard all three collectors, and no tower heard any | A zone that holds all three is cut off |
+| A cut is made of silences of under 1.5 s each | The host's link flaps, or else the collectors stutter while its feed fails |
+| A host was away for only part of its slots' way | It is paused for 1.2 s just after its feed was dry for 1.1 s, or is cut off while it is overloaded |
+| Hosts heard only each other, and no other shows that the feed worked | A rack is cut off while the only other host is paused |
+| No host got the block, and no tower's record settles whether it was on air | Every node but the towers is dead, or the towers' records have yet to arrive |
+| A tower sent the block, but not even the hosts that listened got it | A host is dead while the feed fails for all the others |
+| A host was killed or started while its feed had failed | Its relays are cut off, and it restarts before it has sealed what that cost |
+| A host's disk may have lost batches that no collector had | It is cut off from the collectors, and dies together with a feed parent |
+| The collectors in reach lack reports that were acknowledged, so they bear out no gap | They are restored from a backup, or start on empty disks. One that returns with those reports settles it. |
+| A host was lost with its last reports | Its machine is taken away without notice |
+| A process was killed while the machine ran out of memory | The kernel does not say whom it killed |
+| Phones stood still while they decoded, but no pause is proven in their turn | A receiver that is behind is stopped, or the machine is frozen with its clock within a second or two of a miss |
+| [Nobody confirmed the host's clock](confirmed-deadlines.md#confirmed-deadlines) after its phones had decoded. Their layers do not count. | Both towers are gone for good |
+
+`run` waits for one tower's last record as it does for a host, and 6 s for a reading of a host's clock.
+`report --cluster` settles a doubt if those have arrived since.

@@ -106,3 +106,21 @@ peak passed 1 MB by a few pages. Freeing the index's own lists after use did not
 peak comes while they are in use: the last segment's decoding scratch is still held then. Giving that
 back from 560 kB on, and not from 700, brought the worst peak to 889 kB. With the planner's code it
 is 582 kB.
+
+## The rules in detail, as of 0.6.0
+
+### Decoding early
+
+Which K packets a phone uses depends only on the block's losses. So it may decode a layer once no
+slot still to come can change that choice, whether it will hear that slot or not. Its outcome never
+depends on when it looked.
+
+| Code | The choice is fixed |
+|---|---|
+| Any, with no source packet lost | Once all are heard |
+| XOR rows | After the last source packet, at the first XOR row with which the phone can peel. If it needs elimination or dense rows, at the layer's last packet |
+| Dense, GF(256) or GF(2) | Once the rank is full |
+| Sparse | At the layer's last packet |
+
+[Receivers](cohorts.md#cohorts) play whole blocks. [The library](../docs/library.md) does not wait: it
+gives a layer with the packet that makes its rank full.

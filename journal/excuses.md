@@ -104,3 +104,108 @@ The check from outside paused the towers from 8 to 12 s and cut the hosts' power
 woke, read the dead hosts' old bytes and said that they had lived until 12 s. So a plain crash became
 1,400 `unreported` outcomes, and the run a false `incomplete`. A parent now credits a child with no
 later time than two beats after the beat before its last, which a pause does not move.
+
+## The rules in detail, as of 0.6.0
+
+### Missing slots
+
+An excuse covers only what its fault cost. Say both towers pause for 4 s, and meanwhile all hosts
+pause for 0.25 s. The slots would have been missing anyway, so the phones are present and `off_air`,
+and the run is `broken`.
+
+A host that was away [claims an excuse](excuses.md#why-slots-were-missing) for slots that were missing, or came less than
+`segment_ms` before the deadline. The verdict weighs it against the towers' and the other hosts' records of the segment:
+
+| A host that | Is absent if |
+|---|---|
+| Stood still | It would otherwise have had the block: each slot reached some host, or a tower vouches for it and all hosts were away |
+| Heard nobody, or had yet to start | The same, and a collector that did not answer it kept answering a tower, or a host that lacked no slot |
+| Heard only relays or towers without new slots | A collector did that, and each of those slots reached another host with half the lead to spare. If not, it has no claim, but its misses are in doubt if a host that claims no cut had them late or was paused. |
+| Heard only those, and collectors that were cut off too, as in a zone | The same. A collector is cut off if it answered no tower that sent those slots, nor a host that had the block and heard that tower's collectors. |
+| Was away for too little of their way, or was busy all through a silence | Never. Its misses are in doubt, unless its feed was dry for 1.5 s while it listened, or a host that listened lacked those slots too. |
+| Has a [gap](excuses.md#hosts-with-no-batch-for-a-segment) in place of a batch | It would otherwise have had the block, and a collector stored the reports of a tower, or of such a host, until the batch was due |
+| Lacked slots for any other reason | Never, even if it was briefly paused or a receiver was killed |
+
+If the towers' records show that neither sent some slot, every claim fails and the misses are `off_air`.
+Without a claim, phones that fall short are `feed` if each missing or late slot was sent, or reached a host in good
+time, and otherwise `off_air`. On a host that was short of CPU they are `missed`, unless no host got some slot and no tower vouches for it.
+
+The feed runs 2 s ahead of the air, so a cut of up to 1.2 s leaves no slot missing and nobody absent. A run's
+only host that hears nobody is `cut_off`, and the verdict's first line says that nobody was present.
+
+Runs stored by 0.2.0 to 0.5.0 keep their verdicts, by their own releases' rules.
+
+### Hosts with no batch for a segment
+
+Each start of a host is an incarnation, whose record names the one before it, how far that one
+got, and [how it ended](absence.md#how-a-host-ended).
+
+| The segment lies | Its outcomes are |
+|---|---|
+| Between two chained records that no report contradicts | `down`, with layer 0 and cause `missed`, [if that is proven](excuses.md#missing-slots); or present and `failed`, if the host died by its own fault |
+| Where the host [is proved gone](lost-hosts.md#hosts-that-do-not-come-back) | `gone`, and `in_doubt` at the edges |
+| Anywhere else: not delivered yet, or lost to a full, wiped or rewound disk | unreported |
+
+A host that starts again is `down` only for segments that begin up to 1 s after its process does, or whose
+block ends within 1.5 s. Where a spread puts turns off, that 1 s is as much shorter, and it answers for blocks that were
+already on air. If it learns the run later than that, it reports the segments in between with all their slots missing. If it dies first,
+the mark that it left with the collectors keeps the whole gap unreported. A host that comes back after
+its run has ended closes the gap with a record. So does one that was paused from before air time until the next run.
+
+A gap excuses nothing that the feed may have lost anyway. If the host had waited 1.3 s for a slot when it died, the blocks
+from that one up to its death are `in_doubt`. If its successor waits 1 s for the feed, so are those that were on air after the
+start, except for any that the host had got whole before it died.
+
+Unreported outcomes leave the verdict `incomplete`. There are two ways on:
+
+```sh
+layercast report DIR --cluster CLUSTER   # fetch what the collectors have got since; --wait S
+layercast report DIR --write-off host-7  # give up on that host's; may be repeated
+```
+
+A written-off outcome counts as present and not reached. So does a lost host's that was in doubt. The directory remembers a write-off, and a
+report that arrives later still counts. Where two incarnations report one segment, each phone counts
+once: present over absent, then the lower layer.
+
+### Why slots were missing
+
+Towers and hosts each keep a record, and [the verdict](excuses.md#missing-slots) weighs them.
+
+**A tower reports for each segment:**
+
+| What | When it counts |
+|---|---|
+| The slots that it vouches for | It heard a store member or a collector shortly before and after, with under 1.5 s between. Those that left with under half the lead to spare are listed apart. |
+| The other slots that it sent | Always. So its record also shows what it did not send. |
+| The collectors that were alive | They answered it, with no break of 0.8 s, from 0.4 s after the first slot left until 1.5 s after the last |
+| Those that were storing its reports | They did so at least from 0.4 s after the last slot left, and held its last report that was 1.5 s old |
+| The hosts that it fed, and the collectors' [roll](lost-hosts.md#hosts-that-do-not-come-back) | They had a link at any time since the first slot left |
+
+**A host that lacks slots, or got them less than `segment_ms` before the deadline, may claim one excuse for them all.** A slot's *way* runs
+from when it was due to be sent to the end of its block. From the start of its process, a host adds up its time away. It
+claims the first of these that, with those above it, comes to 1.5 s and lies on the way of every such slot:
+
+| Excuse | Time in which the host |
+|---|---|
+| A pause | Stood still |
+| A start | Had yet to start |
+| A cut | Sat idle for most of a silence of 0.8 s or more: no tower, no relay and no collector's answer |
+| A cut with relays | Did the same, but heard relays or towers that had no new slots |
+
+A silence ends when a peer's kernel takes a connection, however slow its process is, and leaves out a wait for the CPU at its
+end. So overload does not lengthen a brief cut. Once a silence has lasted 1.5 s, the handshakes after it are part of the cut.
+
+Apart from that time, the feed must have been dry for less than half the lead, or a quarter if no single stretch
+lasted 1.5 s. A feed that has kept the host waiting 1 s for a slot counts as dry until it has caught up. If it has been so for
+another second in which the host heard the back end, it has failed by itself, and time away must cover the whole way. That failure ends where 6 s away begin. A host with no excuse that was running or waiting for a CPU for most of the way calls its shortfall
+`missed`, and otherwise `feed`. Its batch also says whether it was away for part of the way, or busy in a silence of 1.5 s, with the
+feed dry for under 1.5 s of the rest.
+
+A collector that answers may be cut off along with the host. So a batch with no excuse names the *silent* collectors: the most with which alone it would have had a cut with relays.
+
+A tower's last records die with it, so each batch also names the collectors that its host heard, with no break of
+1.2 s, all through the way. It leaves out those on a tower's machine.
+
+Towers ask the collectors for an answer four times a second, and so do hosts while their feed is dry. A
+collector at the asker's own address does not count, unless all three are there. For a tower it also counts if the
+others share one machine. No collector proves a cut that needs silences of under 1.5 s, since it may have stuttered itself.

@@ -224,3 +224,40 @@ five tiers for four, a relay still has 8 children and at most 32 links, and a to
    towers have.
 4. **Large settings.** A host may fetch them from each of its three candidates.
    With 10 MB of traces that is 240 MB from every relay at the start of a run.
+
+## The rules in detail, as of 0.6.0
+
+### The tree
+
+```
+tower-1, tower-2  ->  host-1 to 8  ->  host-9 to 72  ->  host-73 to 584  ->  ...
+```
+
+A host's place in the tree is its number, but each that a run leaves out swaps places with one of the last.
+Each host works out three candidates from its place, and stays linked to them. In the first tier they
+are a sibling and both towers, which it reads at once and merges. Below that they are its parent and
+two relays in other branches, and it reads from one. A parent holds each bundle until its block ends.
+Every 100 ms it tells its children which slots it holds, and whether it still has a way to a tower.
+
+| What a host sees | What it does |
+|---|---|
+| Its source's link closes or is silent for 400 ms, or the source loses its way to the towers | Switches |
+| Its source has long lagged 400 ms behind another candidate | Switches |
+| It lacks a slot that was on offer 400 ms ago, or that a new source has passed | Fetches it: oldest first, 200 kB at a time from each candidate, or as much more as brings three times the stream in a round trip |
+| No candidate is of use, but it hears a relay nearer the towers | Leaves the search to that one, for 1 s |
+| It hears none | Dials its silent links anew, and two of hosts 9 to 16, which turn to the towers |
+| That has not helped after 400 ms | Tries six relays at a time, and the towers |
+| It relies on a tower in place of its relays | Stays linked to both towers |
+| A candidate has been of no use for 5 s | Tries spare relays until one is |
+| A preferred candidate has been sound for 5 s | Goes back to it |
+
+A silent link stands until a new dial is answered, so it survives a way that has only slowed. An unanswered dial stands
+for 3 s, while others are made beside it every 30 to 150 ms, and more slowly in a long outage.
+
+A tower feeds at most 16 hosts, those with the lowest places that it has heard in the last 0.8 s, whatever the size of the cluster. A
+parent never waits for a child. Once a segment's or a second's worth of bundles is queued for it,
+whichever is more, the child is skipped and must fetch.
+
+Towers and hosts serve the feed to hosts and the operator alone.
+[`feed.proto`](../src/cluster/feed/protocol/feed.proto) has the messages, and
+[`timing.h`](../src/cluster/feed/timing.h) the times.

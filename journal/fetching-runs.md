@@ -35,3 +35,47 @@ counts only the plans that nobody has.
 
 Its log of faults and restarts is not in the cluster. No ruling rests on it, and an operator that is gone sees nothing
 to log.
+
+## The rules in detail, as of 0.6.0
+
+### Fetch a run
+
+Once on air, a run does not need the operator. The store keeps its settings and plans, and the collectors its reports.
+
+```sh
+layercast report first-try --cluster arena      # what an interrupted run, or a late host, left out
+layercast report rescued --cluster arena        # a new directory: the latest run, whole
+layercast report --cluster arena --list
+layercast report older --cluster arena --run 5f0c3e9a71b2d846
+```
+
+A fetch first checks every report and plan that the directory has. If the cluster has the run, it sets a damaged file aside
+as `FILE.damaged-ID`, and copies again what that had lost. At the end it syncs the directory and reads it back.
+
+| The run is | Once `run` or `report --cluster` finds that |
+|---|---|
+| *Whole* | The directory has all its plans and a tower's last record, and no host owes a report. Or the run is collected, and every host that owes one is written off in that directory. If only the towers' last records are lacking, write off any host. |
+| *Collected* | It is whole. Or it has left the air, all three collectors have answered, and the directory has all that the cluster holds. |
+
+If a run is not collected, the command says why. The store lists the whole runs in the order in which they became so, whatever the
+operators' clocks say. A run that the store lacks, and has not deleted, is whole only with a plan for every segment, and while a collector has some of it. If a disk brings
+back plans that no directory has, their run is no longer collected.
+
+| Run | The cluster keeps |
+|---|---|
+| Not collected | All of it. But once a directory has had all its plans and all that two collectors hold, after it left the air, the next row applies. It is the last to make room. |
+| Collected but not whole, or one of the last four whole | All of it. If earlier runs together have over 5,000 plans when another starts, just its reports, which a directory of that run can still fetch. |
+| Whole before those | Nothing |
+
+A collector erases a run 128 kB at a time, between its other work, so it needs at most a few hundred kB of room for that.
+It reserves each report's room in `reports.db` before it acknowledges it, so on a full disk it can reuse the room of that file's log.
+
+Every plan in the store makes a [rebuild](store-ledgers.md#time-and-space) longer. So `run` exits with status 4, and names the
+runs to fetch, while those that must stay have over 5,000 plans together. Of the latest run, which may still be on
+air, only the plans that nobody has fetched count.
+
+A run that another replaced on air ends there, and is `incomplete`. Its operator says so, strikes no more faults, and waits
+5 s for the reports on their way. Only the operator strikes a scenario's faults and
+logs what befalls the nodes. So no fault strikes once it is gone, and a new directory's verdict has no `events`.
+An operator that is stopped or asleep skips the faults that it misses by over 3 s, and blames no node for that time.
+One whose directory is removed exits with status 4, and the run stays on the cluster.

@@ -96,3 +96,41 @@ most an eighth of the trace.
 A tester found a model whose plan for 15 packets broke on its trace. The test of quantiles forgives the model one packet, and
 so it says nothing where one packet is the whole repair. Small layers are now compared by how often each count is exceeded.
 [L59](bugs/L59-fit-and-small-layers.md) has the figures.
+
+## The rules in detail, as of 0.6.0
+
+### Fitting a model to a trace
+
+```sh
+layercast fit examples/measured-venue/walk.txt --format 1-is-lost --interval-ms 20
+```
+
+`fit` prints `loss` and `burst_ms`, and all of its output can be pasted into a group. Its comments show the
+model's losses beside those of the trace's own replay. Each of a trace's keys is an option, as in `--column
+sent=tx,received=rx`, `--where status=ok`, `--skips time`, `--wrap-bits 12`, `--totals` and `--totals=false`.
+The replay line has the path as you gave it, and a scenario reads that from its own folder. `--json` prints
+one object. Give `--segment-ms`, `--deadline-ms` and `--promise` (0.9 to 0.9999) if your scenario's differ
+from the defaults.
+
+For counts, `fit` gives the range of the longest outage and of `burst_ms`: from losses that were spread evenly over their
+rows, to losses that came together. The model is for the second. In the JSON, `if_scattered` has the first.
+
+Several files are spots. The one model must then pass for each of them, at the highest mean loss of
+any. In the JSON, `spots` lists them all and `trace` is the one that loses most.
+
+The fitted `burst_ms` is not the trace's mean outage, which stray single losses make far too short.
+It is the shortest burst, at the trace's mean loss, that passes two tests, at several
+[spreads](margin.md#spreading) from none to the longest:
+
+1. For 50, 250 and 2,000 packets spread over a segment, the model's worst 0.5% of segments lose as
+   much as the replay's worst 0.25%, and its worst 1% as much as the replay's. For 6 to 48 packets, it loses too many at least half
+   as often as the replay, wherever that is near 1%. These shares follow from the promise, here 99%.
+2. The model's losses vary as much as the trace's, with an allowance that grows as the trace
+   shrinks.
+
+So the model asks for more budget than the replay, most of all from a short trace. Where the trace is long enough,
+`loss` is then raised by up to 0.1, until the test of 6 to 48 packets holds for the replay's worst phone too.
+No fit can see fades that the trace was too short to catch. `fit` warns when the trace is too
+short, and when model and replay disagree: one outage stands apart, `loss` had to be raised, the losses come
+in a rhythm, the model loses whole segments, or the two differ by over a tenth of a segment's packets. With a
+long trace, prefer the replay then. Its line is the last that `fit` prints.

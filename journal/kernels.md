@@ -121,3 +121,26 @@ Without GFNI, a few rows at a time sort the inputs by their pattern of factors, 
 read once for up to six rows. On AVX2 the dense tight cell takes 91 µs over GF(2) and 301 over
 GF(256). With GFNI that way was no faster than sliced GF(256), 69 µs against 71, so there binary
 products are sliced too, at 8 instructions for 64 multiply-adds: 49 µs.
+
+## The rules in detail, as of 0.6.0
+
+### Kernels
+
+The fastest kernel that the CPU has is chosen at start-up, and the verdict names it. All give the
+same bytes and the same outcomes.
+
+| Kernel | Needs | GF(256) products | GF(2) products |
+|---|---|---|---|
+| `gfni` | GFNI, and AVX-512 BW, DQ and VBMI2 | Karatsuba's method on bit planes; register tiles for small ones | Bit planes |
+| `avx2` | AVX2 | Karatsuba's method on bit planes, with tables of sums; byte shuffles for small ones | XOR of inputs sorted by pattern |
+| `portable` | Nothing | Tables of each input's multiples | XOR of inputs sorted by pattern |
+
+`LAYERCAST_KERNEL` forces one. A name that is unknown, or that the CPU lacks, is refused with exit
+status 2.
+
+```sh
+LAYERCAST_KERNEL=avx2 layercast simulate examples/tight-cell.toml --out out/avx2
+```
+
+[Performance](../docs/figures.md) has the measured speeds, and [the journal](README.md) the
+rival codes.

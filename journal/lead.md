@@ -145,3 +145,65 @@ wall clock at its start. It now takes the best of a hundred. We could not make i
 Planted bugs took a build of the whole tree, so the tests only checked that the patches applied. Each now
 compiles its one file with the build's own command, and is linked in ahead of the libraries. All eleven
 are built and caught in a minute on 16 cores.
+
+## Measurements from before 0.6.0 was finished
+
+### Measured
+
+Release 0.3.0 ran Kestrel Arena on 86 virtual machines, of which 80 were hosts of one core and 40 receivers, in three
+tiers. Every machine delayed its packets by 20 ms and lost 2% of them, at an MTU of 1,500 bytes. Each run
+was made once, and [judged](checker.md#on-separate-machines) against `simulate` with no rule violated.
+
+| Run | Faults | Outcomes that differed from `simulate` |
+|---|---|---|
+| 2,500 slots, `deadline_ms = 200`, `spread_ms = 0`, 8,000 phones, 58 segments | A relay paused and one killed; the first tier paused, then killed; both towers paused for 1.2 s, three times | Only `paused` and `down`, on the hosts that were struck |
+| | Both towers paused for 4.5 s | `off_air`, in three segments |
+| The same, 30 segments | Five cuts of 1.2 s, each of five to eight hosts | None. The latest slot came 1,872 ms after it was due to be sent. |
+| 1,050 slots, `spread_ms = 750`, 40,000 phones, 24 segments | A tower and a relay killed, and a host cut off for 6 s | Only `down` and `cut_off`, on those two hosts. The verdict was `kept`. |
+
+The median slot took 87 ms to reach a host, by the host's upper bound.
+
+## The rules in detail, as of 0.6.0
+
+### The head start
+
+Phones are played in [cohorts](cohorts.md#cohorts), from a block's opening to its deadline. If `deadline_ms` is below
+`segment_ms`, blocks open earlier by the difference. Commits, sending and a run's start then run ahead by that much more than
+this page says, so faults cost no more. With segments of 60 s and a deadline of 1 s, a run takes a minute to go on air.
+
+### Starting a run
+
+Nodes may start in any order and outlive many runs.
+
+1. The operator writes the run's settings to the store, where the towers find them.
+2. Each tower commits its first plans. Hosts get the settings from their feed parents.
+3. When the nodes are ready, the operator says when run time 0 is. On a cluster that is at least 2.2 s
+   ahead.
+
+After the last segment, towers and relays go on serving the settings and the time, so a host that
+returns late can still report.
+
+### Towers
+
+A packet is a pure function of the stored plan, the video and its slot, so the towers need no leader
+and one can die in mid-segment without a gap. Each segment passes four steps:
+
+| Step | When | If it fails |
+|---|---|---|
+| Check the files against the run's hashes, plan, and commit to the store | `plan_ahead` segments early, and at least 2.4 s | Tried again until its block has ended |
+| Sync the stored plan to `plans.db` | At once | Tried again. Nothing is sent that the disk lacks. |
+| Check the video against the plan, and encode | A segment before it is sent | It is tried again every second, and slots whose time passes stay off air |
+| Send | The lead before each bundle's air time, or as soon after that as it can | A bundle whose air time has come is dropped |
+
+A *bundle* is 20 ms of one segment's slots, or 256 kB if that is less. An idle slot travels as an empty
+packet. Blocks are sent one after another, as if there were no spread, so a slot that is spread into the
+next frame leaves more than 2 s early. A tower that is behind catches up at twice the air's speed, in the order of air time.
+
+`run` puts a hash of every file of the video into the settings. A tower neither plans nor sends from a file that differs.
+It names the file, and tries it again every second.
+
+A tower signs the settings that it gets from the store, and no node takes settings from another without a tower's
+signature. So a restarted tower can take them from its disk, the store, the other tower or a host. It sends the
+plans on its disk even while the store is down, and proposes them again when it is back. If the store
+then answers with another plan, it stops sending that segment. An old, empty or damaged disk can cost
+air time, but holds nothing that the store did not confirm.

@@ -67,3 +67,19 @@ as position-independent code without interposition, and go into both the library
 A real encoder's layers are never quite the scenario's. A test that sends layers of random sizes and expects
 them whole or refused found one hole: with `coding.packets` fixed, the planner takes the counts as given, so a
 layer that had outgrown them went on air and could never be decoded. The encoder now refuses it.
+
+## Measurements from before 0.6.0 was finished
+
+### Speed
+
+One Zen 5 core, for a segment of Kestrel Arena: 500 source packets in 1,030 slots, with 5% loss.
+
+| Work | CPU |
+|---|---|
+| Encode and sign | 24 ms |
+| Check and decode | 27 ms |
+| Reject one forgery | 53 µs |
+
+Nearly all of it is signatures. [Planning](one-search.md#figures) a segment adds about a millisecond, unless
+its sizes need a certificate, which adds up to about 220 ms of CPU for the examples. The table's figures are from the target `library_bench`, on a busy machine:
+`build/bench/library_bench examples/kestrel-arena.toml --set budget=1030`.

@@ -55,3 +55,42 @@ AES-GCM is good for 2^24.5 records, which a feed link reached in about 41 hours.
 would have been simplest, but a reconnection every day or two is a path that no test or match ever takes.
 Keys change every 4,096 records instead: by TLS's own update, and for datagrams by deriving the key from
 the datagram's number, which needs no message and survives reordering.
+
+## The rules in detail, as of 0.6.0
+
+### Ports and keys
+
+A node uses up to five TCP ports in a row, from 7400 or `init --port`. If only some nodes are on loopback, the others' ports
+begin after theirs. A host of a pool takes the first five that are free after those of all other nodes, such as 7405 to 7409. Towers and hosts also use the
+first for UDP. Where that is blocked the feed takes TCP, which [needs a clean network](datagrams.md#datagrams).
+
+| Port | Serves | Needs to be open to |
+|---|---|---|
+| 7400 | Feed, reports, status, addresses, and the store's ledgers | Nodes and the operator |
+| 7400, UDP | The feed's stream, and receipts for it | Hosts |
+| 7401 | The supervisor | The operator |
+| 7402 | Prometheus metrics, at `/metrics` | Your Prometheus |
+| 7403, 7404 | etcd's clients and peers | Towers, store members and the operator |
+
+Every port demands a certificate from `init`, and a node takes each kind of message only from the
+roles that may send it. The one exception is the metrics of a node at a loopback address, which are
+plain HTTP. Such a node listens on that address alone; any other listens on every interface. A name may stand for
+IPv4 or IPv6 addresses. A node dials the last ones that it learnt, and asks the name server again on the side.
+
+```sh
+curl --cacert arena/authority.pem --cert arena/keys/operator/certificate.pem \
+  --key arena/keys/operator/private-key.pem https://t1:7402/metrics
+```
+
+A certificate has the node's name, and the address that `init` knew. For a node elsewhere, ask for the name, as with
+`--connect-to host-17::10.0.3.7: https://host-17:7407/metrics`. `status --json` lists the addresses and ports.
+
+Strangers can take little. The metrics port reads no body and at most 64 kB of a request, gives a caller 10 s to ask, and
+holds 64 connections. On the other ports of a node's own, callers that have not shown keys get a quarter of its open files.
+
+A link takes new session keys after every 4,096 TLS records or datagrams, so it may stay open for ever.
+The cluster's keys cannot be revoked one by one. If one leaks, run `init`
+again and give the nodes empty data directories.
+
+A node needs a limit on open files of 256 more than the cluster has nodes. A collector needs three more for each node, and the
+operator two. Clocks need not agree.

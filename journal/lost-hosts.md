@@ -82,3 +82,29 @@ In case M900 the verdict came 6.4 s after the last deadline.
 
 - A host that is replaced without notice, and before any proof, leaves unreported outcomes as before: [S227](bugs/S227-replaced-before-any-proof.md).
 - The collectors keep a run with lost hosts until those are written off, since a disk may yet return.
+
+## The rules in detail, as of 0.6.0
+
+### Hosts that do not come back
+
+A rented machine can be taken away with its disk. Its phones are then `gone`, the verdict names it in `hosts_gone`, and
+`run` waits for it only 6 s after the last deadline. A machine with an empty disk may take its name at any time.
+
+| The host | Its phones are |
+|---|---|
+| Got SIGTERM, and said goodbye | `gone` from its first unsealed segment |
+| Vanished | Misses `in_doubt` from its last batch to the proof, then `gone`. That is about 5 s if its links were closed, and 8 s if they fell silent. |
+| Vanished in the run's last seconds | `in_doubt`, if no collector or tower hears it 5 s after the run |
+| Crashed for good | Present and `failed` |
+| Hangs while its supervisor runs, or was replaced without notice before any proof | Unreported |
+
+Collectors tell the towers whom they have links to, which is the *roll*. Towers and relays record whom they feed. A segment proves a host gone if:
+
+- two collectors called the roll, and a host that heard one of them had the whole block;
+- neither the host nor its supervisor was on any roll, and no node that reports fed it; and
+- no silent node can have held the block. A relay can if it was fed, and a tower for `plan_ahead` after its last record.
+
+The host then stays `gone` wherever nobody has a link to it. A segment is `in_doubt` if it reached no host, has no roll, or left while a successor sought its feed, and one that no tower sent is `off_air`.
+
+If the host returns with its disk, `report --cluster` fetches its own account, which takes the place of all this. So a `kept` can become `broken`
+if that shows a crash of which no collector could be told, or an overload that silenced the host and any supervisor.

@@ -74,3 +74,25 @@ nft's `numgen random` has no seed. A hash of each packet would have one, but wou
 In `very_lossy` that was 12,768 rows, and the kernel dropped none. A store member logs when it leads, which covers tests without a recorder too.
 RapidCheck already printed its seed. Keys, boot ids and the multicast example's file are still drawn afresh, and are not recorded: they only have to differ.
 Nor is the product's own jitter, such as the pause between a member's reads.
+
+## The rules in detail, as of 0.6.0
+
+### Stalls of the machine
+
+A virtual machine can stand still for seconds. The lab's **witness** measures that, and logs it as `machine,pause` in `faults.csv`.
+It has a thread on each of the trial's cores, and on those in `LAYERCAST_WITNESS_CORES`, such as `0` or `0,1`, where no test may run.
+Each sleeps in steps of 5 ms. A *stall* is 40 ms or more in which all of them were overdue, and one outside the trial's cores was neither
+running nor waiting for a CPU or for memory. So load is no stall. Without that variable, a thread on any core may show the same.
+
+| What | Under a stall |
+|---|---|
+| Outcomes | Are excused as by a pause of every node for that time. A decode that the stall made late has no layer. With `corrupt`, a phone that lacked slots may be `failed`. |
+| A false layer, a second plan, a late decode, a lost report | Are never excused. A phone that was spared a corrupt packet and went higher is decoded again. |
+| The store's recovery | May take longer by the stall's length |
+| A schedule's verdict | May also be the one that is right with the simulated outcome in place of each that the stall can have changed |
+| What a schedule must not see | Leaves those outcomes out |
+| What it must see | Must still be seen, and not in outcomes that only the stall can have changed |
+
+A trial that could not tell fails: if a stall hid a fault's whole effect, or spoilt most outcomes. So does one in which a stall kept
+reports on a disk until a fault destroyed it. A stall of the disk or of some cores excuses nothing; `delays.txt` lists the latter.
+The cases in `tests/cases` print any stall, and are excused nothing.

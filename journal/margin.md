@@ -37,3 +37,42 @@ the shuffled code, though a layer may end up dense. `run` times a real phone, an
 On a trace, with 8 source packets and 3 phones, 19 slots carried 4.02 kbit/s at a spread of 650 ms, and 20 slots only 3.56 at 250 ms.
 The longest spread is now certified too wherever the shorter one's certificate costs video: see [S250](bugs/S250-bitrate-falls-on-a-trace.md).
 A first try compared the two after settling both their prices anew, and still lost bitrate at 21 slots.
+
+## The rules in detail, as of 0.6.0
+
+### Spreading
+
+A phone has `deadline_ms` after a segment's frame ends, and decodes in microseconds. So a segment's
+packets may run on for `spread_ms` after its frame, in turn with those of the next. A fade then
+takes a smaller share of any one segment. Each segment still owns `budget` slots, and each frame
+still carries `budget`.
+
+```
+frame        |------------ n ------------|---------- n + 1 ----------|
+segment n     ##-#-#-#-#-#-#-#-#-..######..#-#-#-#-#-#-#-#-#-##
+              edge      head       middle         tail      edge
+```
+
+What the spread leaves of the deadline is the *margin*, in which a phone decodes. It is at least 50 ms, or a quarter
+of a deadline under 200 ms. A spread is at most 100 segments.
+
+A real phone is slower than a server. So the planner leaves 20 times the counted work of a phone that loses half of
+the largest segment, if that is more than 50 ms, up to a quarter of the deadline. If you know your phones'
+speed, set `spread_ms` yourself. A longer one saves slots:
+
+| `min_budget` | kestrel-arena | tight-cell | long-fades | measured-venue | full-match | Football |
+|---|---|---|---|---|---|---|
+| By default, at 950 ms | 965 | 716 | 1,098 | 299 | 1,159 | 2,426 |
+| With `spread_ms = 750` | 1,022 | 725 | 1,177 | 315 | 1,199 | 2,596 |
+
+Unless you set it, the spread is the planner's longest below `peak_budget`. From there on it is
+the least that serves the first two priorities and is within 0.25% of the best bitrate, in steps of a
+twentieth of a segment, which widen as the spread grows. It also leaves 1.5% of the budget for faster codes if it can. `min_budget` is for your
+spread or else the planner's longest; on traces and alternating losses it is also sought with none.
+The spread and its edge are stored with the run's settings, so two towers cannot differ on who owns a
+slot.
+
+The order of a block's slots follows one *profile*: each layer's share of each of 32 stretches of its
+time. The planner fits it, and the edge, on sampled paths of the phones that only just decode. Low
+layers mostly end up with more of the two ends, since a fade that takes the whole middle most often
+spares one. Where losses alternate, packets may go in pairs. Your own `packets` are spread evenly.

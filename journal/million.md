@@ -91,3 +91,42 @@ vCPUs waited under half a second for their host, and in the others 2 to 19 s.
 So the gap closes only on a quiet host. Of 27 µs, the hash is 16.5 against a floor of 15. Multiply-adds
 take 4.7, near what the shuffles allow. The other 6 are spread over peeling, the radio and the channel,
 and none has more than 1.6.
+
+## Measurements from before 0.6.0 was finished
+
+### On a cluster, and on many threads: release 0.3.0
+
+This section's figures are those of 0.3.0, with its code and its budgets. They have not been measured
+with the shuffled code.
+
+These are single runs on 32 idle vCPUs of an AMD EPYC without GFNI (Zen 3), with Kestrel Arena at 0.5%
+above its smallest budget. Latencies run from the last slot that a phone needed to its verified decode.
+The fault kills `host-1` at 10.5 s for 3 s (`bench/run cluster`).
+
+| Command | Verdict | Missed | CPU for each outcome, µs | Median, ms | 99% | 99.9% |
+|---|---|---|---|---|---|---|
+| `run` | kept | 0 | 82.0 | 63 | 142 | 150 |
+| `run`, with a host killed | kept | 0 | 75.2 | 63 | 142 | 150 |
+
+`simulate` there, with 40,000 phones for each thread (`bench/run threads`). One thread takes 43 µs an
+outcome, so `run` costs nearly twice as much for a crowd of this size.
+
+| Threads | 1 | 8 | 16 | 32 |
+|---|---|---|---|---|
+| Seconds | 51.9 | 52.7 | 54.0 | 72.8 |
+| Share of a linear speed-up | 100% | 99% | 96% | 71% |
+
+### A million phones
+
+`bench/run million` needs 32 idle cores with GFNI. These are runs of `run --force` on part of the Zen 4
+machine, beside a little other work. The goal of none missed at the smallest budget is **not met**.
+
+| Phones | Cores | Slots | Verdict | Missed | CPU for each outcome, µs | Median, ms | 99% | 99.9% |
+|---|---|---|---|---|---|---|---|---|
+| 1,000,000 | 28 | 2,500 | kept | 0 | 14.8 | 112 | 332 | 380 |
+| 875,000 | 28 | 1,029 | kept | 0.004% | 20.1 | 90 | 206 | 244 |
+| 1,000,000, three runs | 30 | 1,029 | kept | 0.8 to 1.5% | 22.6 | 110 | 280 | 380 |
+
+At the smallest budget the cores are at most three quarters busy. But a quarter of the work needs a block's
+last slots, and fills most of the 250 ms that the spread leaves. So there is little slack, and other
+work on the machine soon costs outcomes.

@@ -110,3 +110,78 @@ and that of a mean lowers an aim ([prices](planner-prices.md) says why).
 probes. A memory of certificates would spare that, as would one search for all points of a sweep over budgets. We built neither.
 
 **3,000 spots take 84 s of CPU** with their offers, eleven times what 300 take.
+
+## Measurements from before 0.6.0 was finished
+
+### Figures
+
+Budgets are in slots. The time is the CPU time of one `plan`, on one core of a busy AMD EPYC with GFNI, and is good to about a
+fifth. More cores share it. `bench/run answers` measures the wait on your machine, and `bench/run planner`
+a tower's time for each segment. `--scenario FILE` adds a row to either.
+
+| Scenario | For every segment | With `shed_peaks` | Both with `spread_ms = 750` | CPU at 750, s |
+|---|---|---|---|---|
+| kestrel-arena | 965 | 965 | 1,022 | 2.1 |
+| tight-cell | 716 | 716 | 725 | 1.3 |
+| same-average | 788 | 788 | 800 | 0.6 |
+| long-fades | 1,098 | 1,098 | 1,177 | 0.6 |
+| full-match, 5,400 segments | 3,281 | 1,159 | 3,452 and 1,199 | 5.5 |
+| The same with `protect = "group"` | | | 2,994 and 1,030 | 18 |
+| Its first 300 segments, refused with offers | 2,625 | 1,379 | 2,765 and 1,426 | 8.8 |
+| Football, 2,984 segments | 2,426 | 1,373 | 2,596 and 1,387 | 4.4 |
+| Sports clips, 577 segments | 1,145 | 999 | 1,212 and 1,055 | 4.4 |
+| Eight modes, 5,400 segments, `variation = 0.2` | | | 509 and 437 | 20 |
+| Four groups of traces in seven modes, refused with offers | | | 402 | 8.1 |
+| 300 spots, refused with offers | | | 870 | 7.7 |
+| 3,000 spots, refused with offers | | | 1,074 | 84 |
+
+An empty cell was not measured. With `spread_ms = 0`, kestrel-arena needs 1,424 slots. `--compare` doubles tight-cell's time.
+On 32 quiet cores, kestrel-arena answers in 0.8 s, football in 1.1, full-match in 1.2 and 3,000 spots in 9.
+
+Football and the sports clips are real ladders on Kestrel Arena's crowd, and are not in this repository.
+Football is `AsianCup_China_Uzbekistan` of
+[Live-Video-Streaming-Challenge](https://github.com/AItransCompetition/Live-Video-Streaming-Challenge), and
+the clips are from [Comyco-Video-Description-Dataset](https://github.com/godka/Comyco-Video-Description-Dataset).
+Neither is true layered video: each layer is its rung less the one below, scaled to Kestrel Arena's mean rates.
+
+## The rules in detail, as of 0.6.0
+
+### The smallest budget
+
+`min_budget` is the fewest slots for which the planner found a certificate. A [faster code](../docs/internals/coding.md) never
+raises it. It is found to the slot with constant sizes, and otherwise to 0.25%. The search also tries each likely
+[mode](../docs/scenario.md#modes) alone, and the worst phone where only the group is protected. So neither freedom costs slots.
+
+Larger budgets are accepted. Traces and alternating losses are the exception, since their losses can fall in
+step with the slots at one budget and not at the next:
+
+| If your budget falls | Then |
+|---|---|
+| Badly, under every shift of the layers that is tried | It is refused, and `min_budget` is the next above it that fits. The few budgets just above the smallest are checked beforehand. |
+| Unusually well, with constant sizes | It is accepted, and `min_budget` is no higher than it. |
+
+For the same reason, a plan of a few packets on a trace can deliver a few percent less in one slot more.
+
+### Too small a budget
+
+`plan`, `simulate` and `run` exit 3 before any packet. They first print the limiting group and the smallest
+budgets, and then look for single changes that would fit. Each offer has been planned and certified. With your
+own `coding.packets` nothing is refused, but `plan` names the changes with which those would do.
+
+| `would_fit` | Change |
+|---|---|
+| `video_share` | Every layer at this share of its bitrate |
+| `limiting_target` | This target for the limiting group |
+| `top_target` | No target above this layer |
+| `coverage` | This coverage for every group that has more |
+| `spread_ms` | This spread, the longest that a scenario may set |
+| `capped` | `true`: an encoder that obeys a [cap](../docs/model.md#peaks), where sizes vary |
+| `shed_peaks` | `true`: planning for the run's mean |
+| `subframes`, `mhz` | Only with a standard [carrier](../docs/scenario.md#the-carrier): the least of either, with all its slots in use |
+
+`--best-effort` goes ahead with the first of these that fits. The verdict still judges the targets as written.
+
+1. The promises without their margin: `plan_for` falls to `promise`.
+2. The promises over the whole run, with peaks shed.
+3. As much bitrate up to each phone's target as there is room for. If that leaves some groups on target less than a
+   tenth of the time, it keeps the promises of the others where it can.

@@ -52,3 +52,60 @@ Only the operator and the collectors grow, about linearly. 600 idle hosts took 5
 | Operator | 9 MB, 8 MB | 11 MB, 18 MB | 11 MB, 30 MB |
 
 `report` took 1.3 s, `export` 0.7 s and a fresh fetch 13 s. Many hosts and a long run were not tried together, nor were separate machines.
+
+## The rules in detail, as of 0.6.0
+
+### Back up and restore
+
+A run's directory is its lasting copy, and one node needs no backup: it starts on an empty disk. Back up the nodes to survive the loss of
+all three members or all three collectors before a run is collected. Keep the directory that `init` made, too.
+
+To back up, stop the nodes with SIGTERM, archive each data directory, and start them again:
+
+```sh
+tar -C /var/lib/layercast/collector-1 -cf collector-1.tar .
+```
+
+To restore a node, stop it, replace its whole directory, and start it with the same command:
+
+```sh
+mkdir -p /var/lib/layercast/collector-1
+find /var/lib/layercast/collector-1/ -mindepth 1 -delete
+tar -C /var/lib/layercast/collector-1 -xf collector-1.tar
+```
+
+| Restored | The cluster then has |
+|---|---|
+| Some nodes, while another member and another collector kept their disks | All that those hold. The restored ones catch up. |
+| All three members, while the collectors kept their disks | The runs that it had at that backup, without the collected ones whose reports have been erased since |
+| All three collectors | What the hosts and towers still hold. Start all three before you fetch: a host's gaps are then [in doubt](doubt.md#doubt). |
+| Every node, from one backup | The runs that it had at that backup. One that was on air ends there, as if the cluster had been switched off. Fetched into a new directory, it shows the segments that aired after the backup as `off_air` or `down`, so keep the run's own directory. |
+
+A tower that was away meanwhile may alone know a run that the store has lost. It joins the one on air, unless the store has been rebuilt
+since that one began. Until then it gives its own run only to a node that has none, and to no node once a peer has offered it another.
+
+A copy that was made while the node ran may be torn. A node notices that as it starts, saves the records that are whole, and gets
+the rest from the others. Never unpack a backup over files that are there: a database and its `-wal` file belong together.
+
+### Upgrading
+
+Nodes take links only from their own version. A node logs the first such refusal and counts them in
+`layercast_other_versions_refused_total`, and `run` names the node and exits with status 4. `report --cluster` names the store's version
+when it cannot list the runs.
+
+1. Between runs, stop every node with SIGTERM.
+2. Install the new version everywhere, and start the nodes on the same directories and keys.
+
+A data directory names its owner in `node.json` and `node-copy.json`, and a node mends a damaged one from the other. It refuses
+another node's directory, and an unnamed one with files that it would take for its own, such as `etcd` or `run.json`.
+
+A node converts its data directory as it starts, also after a crash, and an older release then refuses it. The last run
+of 0.2.0 or 0.3.0 counts as not collected until it is [fetched](fetching-runs.md#fetch-a-run). Runs that 0.4.0 collected leave the store in their
+turn, but the collectors erase their reports only after one more fetch has found them whole.
+
+Old keys still work, with two exceptions. For those, run `init` into a new directory, copy the `id` line of the old
+`cluster.toml` into the new one, and hand out the new files. The data directories stay.
+
+- Keys made before 0.6.0 do not state their role. A member refuses them if its machine or a tower's has the name of a node with fewer
+  rights that runs elsewhere, such as `host-1`.
+- Keys made by 0.2.0 lack the key identifiers that strict TLS clients such as Python 3.13 demand of the metrics port.

@@ -130,3 +130,87 @@ random matrices. Taking the bound instead cost 0.5 s and moved that run's curves
 but it lowered those of sparse binary codes by up to 8% of the bitrate, so it was not kept.
 
 A sweep of 10,000 points makes a page of 7 MB, which opened in 0.9 s with all its lines drawn.
+
+## The rules in detail, as of 0.6.0
+
+### The report
+
+The first screen gives the [verdict](../docs/results.md#the-verdict), and what the phones outside `coverage` got. A `kept` is
+amber, and says why, if over a tenth of the outcomes were absent, or if a fault or an event of the scenario was not tried in full.
+With a [carrier](../docs/scenario.md#the-carrier) or SINR, it also gives the MHz, and each layer's mode, FEC overhead and share of seats.
+
+For a run that was not kept it also
+says who fell short, why, and what would fix it. A group is listed under the cause of most of its
+misses, and under any other cause that alone would break the promise. Misses in doubt never come first, and a group
+that falls short only by them is listed as in doubt. Every miss in a segment that
+sheds the group's target is charged to the plan, whatever the phone lost, and the plan is also named
+if the group would have kept its promise without those:
+
+| Cause | The fix that it names |
+|---|---|
+| The plan did not send the target layer | [The advice](advice.md#the-advice) |
+| Loss: more than the plan had room for, more than the planner was told of, or bad luck | The same |
+| An `[[event]]`, for the misses beyond the usual. Decodes that `corrupt` spoiled count with the losses | The same |
+| Each [cause](../docs/results.md#outcomes) that lies with the rehearsal's machines, with the faults that cost that group such misses | What to mend there |
+
+| Card | Shows |
+|---|---|
+| Each group against its promise | The share, its interval and the prediction. On the axis, each further nine of 99.9% is one step |
+| Through the run | Phones by layer, and each group's misses, in at most 600 steps. With over 24 groups, the lowest |
+| What each fault cost | Its phones, hosts, segments and missed targets, the faults that share them, or that it cost nothing. Harm that no fault accounts for has its own row |
+| What each event cost | Its phones and segments, and each group's share during it and outside events. An event after the run's end is called untried |
+| What viewers saw | Stalls and switches, for the mean phone and the worst 1% |
+| Need against the budget | Where sizes vary or a target was shed: the slots that each segment needs by itself, `min_budget` and `peak_budget`, and whose target the stored plans shed, and when |
+| The plan | For the segment with the most source packets: each layer's bitrate, packets, code and mode, and when they are on air among the neighbouring segments' |
+| Quality against SINR | The same as the next, for the groups with `sinr_db`, from below their worst seat to above their best |
+| Quality against loss | Measured for each tenth of the eight lowest groups. With steady layer sizes and at most eight groups, also predicted up to 80% loss |
+| What the plan would survive | Each group's [headroom](../docs/model.md) over the run, and how much larger the video may get. Both leave events out |
+| Counts, causes and phones | As in the [JSON](../docs/json.md). A layer that was never sent is `not_sent`, and not `loss` |
+| The machines | CPU time, restarts, and the slowest decode against the deadline |
+| Terms | Every word that has a dotted line under it. Pointing at the word, or tapping it, explains it too |
+
+Shares are cut off, never rounded up.
+
+Needs, budgets and headroom come from the planner's hint in `run.json`, with no new search. The page
+of a run that 0.3.0 or an earlier release stored has only what its plans tell: the shed targets, and the
+headroom of one segment.
+
+### The live page
+
+It is the report of the segments that are in, with no verdict and nothing green. It ends on the run's
+verdict and then its advice, and keeps those through a refresh after `run` has exited. For that, `run` stays for
+3 s more if somebody is watching, and the browser keeps a copy of the page through a service worker.
+
+A fault shows within a second or two, even before any segment is in. The first screen names the
+hosts whose reports have stopped at a fault or lag the others', and counts their phones. An update
+keeps the scroll position, the focus and the tooltip.
+
+A poll that fails is tried again each second. After three, or if the page's first one fails, it says `no contact` until one
+succeeds. If `run` was killed, `layercast report DIR` gives the verdict.
+
+A judgement is reused for twenty times as long as it took, so the figures of a long run change less
+often, and watching costs about a twentieth of a core. The first look also makes the page's predictions, which take about a second
+of CPU for Kestrel Arena (`bench/run limits`). The server answers only on loopback; from
+another machine, use `ssh -L PORT:127.0.0.1:PORT`. `/data` is the page's JSON, which may change from
+release to release.
+
+### The sweep page
+
+It shows the options that the sweep ran with, one plot of your choice, the usual plots, and a table of
+the points, with the predicted and the measured mean bitrate. Lines are predicted, and leave events out. Hollow markers are measured, and a measured share has its 95% interval.
+
+| Control | Does |
+|---|---|
+| Plot | Chooses any figure of `sweep.csv` |
+| Scale | Linear or logarithmic. A share's logarithmic axis counts its nines, and any other has a line for zeros below it |
+| Against | With several `--vary` keys, the one along the level axis |
+| A key's name | Holds that key at one value, or draws a series for each. A large grid opens with keys held |
+| A legend's entry | Pointing at it fades the other series |
+| Save SVG | The plot with its title, legend and options, on white, with no style sheet or script |
+| Save CSV | The plot's figures unrounded, a row for each point and series |
+
+Where budgets are only [the planner's belief](../docs/json.md#sweep), the first
+screen, their plots and the table say so.
+
+Up to 56 series have a legend, and no two share both colour and symbol. A line that lies under
+another is drawn wider.

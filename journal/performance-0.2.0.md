@@ -1,7 +1,7 @@
 # Speed as of release 0.2.0
 
 The benchmark logs of commit `0131134`, from its `bench/run`. Its planner chose copies and sparse rows,
-and its scenarios ran at their own budgets, not the smallest. [Performance](../docs/performance.md) has
+and its scenarios ran at their own budgets, not the smallest. [Performance](../docs/figures.md) has
 the current figures.
 
 Except under [On a second CPU](#on-a-second-cpu), the figures are from one core of an Intel Xeon

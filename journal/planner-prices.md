@@ -14,7 +14,7 @@ for runs that were kept.
 ## What we chose
 
 A price for each promise, fixed for the run, and in each segment the least of one cost
-([docs/planning.md](../docs/planning.md)). The first version that ran gave 1,388 for football and 1,022
+([the rules](#peaks)). The first version that ran gave 1,388 for football and 1,022
 for constant sizes. Nearly all the work after that went into small plans, rough channels and time.
 
 Four things differ from the design that we set out with.
@@ -110,3 +110,75 @@ about 1,000 lines, and cost constant sizes their `exact` and a slot or two.
 
 A small scenario takes 0.1 to 0.3 s where it took 0.01 to 0.1, most of it in fitting overlaps and a
 profile that make no difference there.
+
+## The rules in detail, as of 0.6.0
+
+### Reading a plan
+
+Shares, bitrates and risk are those of the whole run. The table of layers is one segment's: the
+neediest, or that of `--segment`. [Commands](../docs/commands.md#plan) lists the fields of `--json`.
+
+- `limiting_group` is the group whose promise costs most slots at the margin. Usually several
+  groups are at their limit together.
+- `headroom` is the `loss`, for all of a group's phones, or the `burst_ms` at which this plan would
+  first let the group's share fall to `promise`. Try it with `simulate --freeze --set`. For
+  `gilbert_elliott` they are the mean loss and the mean stay in the state that loses more, by changing `p` and `r`.
+  It reads `none will do` where something else keeps the group below `promise`, such as its `mode_loss` or a layer that is not sent.
+- `video_headroom` is the same for a factor on all sizes, to about 1%. It is for this plan's prices: a
+  scenario of that size is planned anew, and may be refused.
+- With `--freeze` or `--assume-independent`, everything but `with_bursts` and the headrooms is for
+  the channels that the planner was told of. A run's `predicted` is always for the true ones.
+- Slots beyond eight times the need, and beyond 4,096, stay idle, unless a live sender
+  meets a larger segment than the scenario has.
+- The kbit/s on air are those of the packets sent, each in its own mode and with its header. With several modes
+  they belong to a plan and not to a budget, so budgets are given in slots alone.
+- A group with a `target_layer` of 0 has a bitrate, and no chance of a target.
+- Every figure leaves out the scenario's events, and `plan` says so if it has any.
+
+| Mark | Meaning |
+|---|---|
+| `exact` | Computed by recursion, or no offset of a trace fails. A mean over a range of losses is a numerical integral of exact values. |
+| `bound` | The truth is no worse, by proof or with 99.9% confidence. A bound is only made as tight as the promise needs. A recursion under the shuffled code's law is one too. |
+| `sampled` | An estimate that may err either way. No promise rests on one. |
+
+### Peaks
+
+Real video peaks at two to five times its mean. No plan can know which segments a group will be present
+for, so by default each segment keeps `plan_for` by itself, and `min_budget` is `peak_budget`.
+An encoder that obeys a [cap](../docs/model.md#peaks) lowers both, and leaves the promise as it is.
+
+`shed_peaks = true` asks only for the mean over the run, which takes [far fewer slots](one-search.md#figures). But an
+absence can take the quiet segments away and leave the peaks. The promise then holds for a group that is
+present for at least (1 - `plan_for`) / (1 - `promise`) of the run, which is half of it by default. At just
+that share it may have no margin for bad luck. With `protect = "group"` it takes the whole run.
+
+Either way, each promise has one *price* for a failure, fixed for the run, and a segment's plan is the
+least of one cost:
+
+```
+sum of price x the worst phone's failure   +   the share of the crowd's bitrate that is missed
+```
+
+That depends only on the segment's own sizes and on numbers that are stored with the run. So two
+towers propose the same plan, and a live sender can plan sizes that nobody foresaw. With `shed_peaks`,
+a large segment fails more often than a small one, and a rare peak *sheds* its top layers. A shed target counts
+against its group's promise.
+
+Prices alone would give up one group's base in a peak to keep the others' top layers. So a layer is
+sent only while every lower target's worst phone fails at most the `guard` in that segment. The
+guard is an estimate, and ignores groups that shedding cannot save.
+
+| Budget, with `shed_peaks` | Targets shed | Guard |
+|---|---|---|
+| `min_budget` | As many as the promise can bear | 25% |
+| Above it | Fewer | Stricter, ever faster, unless that would shed more than a smaller budget does |
+| From `peak_budget` | None: each segment keeps `plan_for` by itself | What `plan_for` leaves |
+
+From `peak_budget` on, every segment has a certificate. A run with over 64 different sets of packet counts
+is cut into 64 *covers*, or as few as 16 with many groups or spots, and into more where those would raise
+the budget. A segment is sent in the slots
+of its cover, which is no smaller in any layer, and the cover is certified.
+With constant sizes `peak_budget` equals `min_budget`, and `shed_peaks` changes nothing.
+
+The budget is for the sizes given. Half of a match does not predict the other half, and a part of a
+match can need more than the whole.

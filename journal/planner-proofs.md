@@ -109,3 +109,78 @@ CPU seconds of one run each, on a busy Zen 4. They are good to about a fifth, an
 
 A tower's work for a segment is unchanged, since it takes no certificate. The library's encoder does take one for sizes that
 were not foreseen. With XOR rows that rose from 300 ms to 1.5 s of CPU, so those are now sent in their plain code. The audit's slowest case takes about 400 s, for 790.
+
+## The rules in detail, as of 0.6.0
+
+### The odds of a plan
+
+**One layer** of K source packets decodes when the packets heard have rank K. For every channel but
+a trace, a recursion over the chains' states and the rank gives that chance exactly, shared fades
+and modes included. A dense repair packet raises the rank with probability 1 - q^-d when it is d
+short, over GF(q). Layers of thousands of packets under long fades are sampled instead.
+
+**Several layers** fail together under fades, so adding up their rates asks for far too much. The
+planner starts from the exact rates, and samples only how they overlap.
+The paths lean towards heavy loss and are weighted back.
+
+**[The shuffled code](../docs/internals/coding.md)** fails a little more often than dense rows, by a law in the packets
+heard that holds on any channel. So the planner only counts, and never runs a decoder. The law is a bound, and
+predictions that use it err on the safe side, by about one packet heard in 2,000.
+
+A run is planned for dense rows first. Then all its layers get the shuffled code, or else that code's sturdy grade.
+Where even that costs too much, the smallest layers stay dense. Unless the run sheds peaks, a layer whose promises have room then goes back to the usual grade.
+
+| A layer stays dense | Where |
+|---|---|
+| If it has no room for XOR rows | Under 16 source packets, or with next to no repair packets. |
+| If the run would lose its certificate | At `min_budget`, where that has under a tenth of a slot to spare, and on traces within a few slots of it. Where sizes vary, only the segments that have no slot to spare are affected. |
+| If it would cost over 0.25% of the bitrate | Near zero loss, where each spare packet is dear. |
+| If `risk` would pass 1e-4, or above that would rise by a quarter or by 0.02 | Where many phones lose the same packets and have few to spare, since one bad draw of rows then fails them together. |
+| If you name a `scheme`, `field` or `density`, or the run does not keep its promises | |
+
+**A certificate** is a confidence bound on phones and paths that neither the search nor an earlier
+attempt has seen. Its 99.9% holds over all of a search's attempts and looks together. A run keeps a
+promise only once it has one. It plans every segment, counts a shed target as a
+failure, and lets each other segment meet fresh paths, the tight ones more of them. The tables that
+segments are planned from only steer.
+
+**The worst phone** is the one with the highest loss, where that can be proved. But a phone keeps
+more than its loss for the whole run, so these are held fixed too, and the worst is certified:
+
+| It keeps | What is certified |
+|---|---|
+| Its spot | Every spot. |
+| The phase of `step_ms` | Every phase. Phases are taken in up to 72 stretches, and a slot that changes its step within one counts as lost. That costs up to one slot in 72. |
+| Which phases meet which sizes, if a segment is no whole number of steps | Every start, through the run's own sizes. |
+| Its start in a trace | Each phone starts at its own point, and the plan holds for the worst start, through the run's own sizes. A run shorter than the trace meets only a part of it. Bad luck in which part then counts in `risk`. A start that is worse than luck explains, as on a periodic trace, is still certified. |
+| Its loss, where bursts are so short that the chain alternates | About 30 losses and as many fresh ones between them, with a tenth to spare. |
+
+The proof counts the packets that each offset leaves each layer, on a trace of any length. Independent
+losses beside the trace are followed exactly. Shared fades are taken to strike only packets that the trace has
+spared, which errs far on the safe side. So beside them a sample takes the proof's place: of the mean where that counts, and
+else of every offset, with a margin of about a fifth of the failures allowed.
+
+So no budget is enough where one bad step of `step_ms` can hold a whole block. And a run that loops a
+trace of under 200 segments needs a plan that fails nowhere in it, at the default `plan_for`.
+
+**Corruption.** A phone uses exactly K packets of a layer, and one corrupted packet fails its
+checksum. So `corrupt` multiplies success by (1 - corrupt)^K, and can put a promise out of any
+budget's reach.
+
+**Your own `density`** has no exact formula. The planner takes the union bound of Khan and
+Chatzigeorgiou over minimal dependent sets of columns only. Where that is above 3%, predictions
+eliminate random matrices in its place. Promises always rest on the bound.
+
+### Limits
+
+- The search is local, so `min_budget` is a certified budget and not a proven minimum.
+- Fades are taken as equally long across a group.
+- A trace under `shared_fades` is slow to plan wherever its worst offset counts, as in a run that goes through all
+  of it: half a minute for 30 different sizes, and more for more. Above a `plan_for` of about 0.9999, on a trace of
+  many hours, or with over about 60 different sizes, a sample is too dear. The proof then asks for a sixth more slots under fades of 5%, and far more under heavy ones.
+- Where a chain alternates, the losses between those that are certified are covered by a margin and not
+  by a proof. With `protect = "group"`, the mean over them is a sum over 72 seats.
+- Sizes that vary, traces and modes together are slow to plan: up to half a minute, and minutes for
+  the offers of a refusal.
+- Every segment of different sizes is planned for each certificate, so time grows with the run. On dozens of
+  spots' traces, a thousand different sizes take many minutes.

@@ -80,3 +80,22 @@ to that sample. A second sample now judges, with 2.5 standard errors to spare.
 
 The last row is a range because the optimum is flat: other random numbers give layer 3 two copies or
 three. The range turned out wider than that: see [the size of the crowd](planner-crowd-size.md).
+
+## The rules in detail, as of 0.6.0
+
+### Risk
+
+A run keeps a promise if the group's share of outcomes on target is at least `promise`. With 9,000
+phones and 30 segments a true rate of 99.5% never shows as 99%. With 10 phones it does so in one run
+of 15, so the planner gives small groups and short runs more packets. `risk` is an estimate for the
+whole run. Shed segments come off what the promise allows, and for the rest it allows for:
+
+- chance in each phone's losses, and for a bad state that lasts through several segments;
+- a few phones all drawing bad seats from a loss range;
+- `shared_fades`, which fail many phones at once. A short run may then be unable to reach 1e-4, and
+  `plan` says so;
+- a bad stretch of a trace, which one phone may meet for much of the run;
+- a bad draw of coefficients, which all phones hear. This matters for GF(2), for sparse codes on
+  small layers, near zero loss, and wherever phones lose the same packets;
+- the length of a trace. The risk is never below the chance that a venue which just misses the
+  promise would leave a trace as good as this one, and no bitrate is spent far below that.

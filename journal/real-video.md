@@ -95,3 +95,29 @@ nothing. A real `run` of examples/real-video agreed with `simulate` in all 10,00
 
 With four targets, layers win even at the 39% of the trials. With two targets far apart, the low rendition is only 13% of the high
 one, and sending it twice costs less than any scalable encoder that we tried.
+
+## The rules in detail, as of 0.6.0
+
+### What import writes
+
+| In `--out` | Holds |
+|---|---|
+| `files/` | One file for each segment and layer. Nothing is encoded again, and sound is left out. |
+| `sizes.csv` | Their bytes, for planning with `video.sizes` where the files are not at hand. |
+| `scenario.toml` | A made-up crowd: phones 0 to 899 in good seats, and 900 to 999 in bad ones. Its budget is a tenth above the smallest. |
+
+| Input | Becomes | Each file is |
+|---|---|---|
+| One AV1 stream | Its spatial layers, up to 4 | The layer's OBUs, with a temporal delimiter for every frame |
+| One file of another codec | One layer | Matroska, or MP4 if the picture is turned. About 700 bytes of container count in each size, or 3,000 with x265's headers. |
+| Several files, equally long | [Renditions](../docs/model.md#renditions), by rising bitrate. They may differ in codec and frame rate. | The same |
+
+### Key frames
+
+Every segment must begin with a key frame of a closed GOP, so that it plays after a lost one. More
+key frames do no harm. Segments last 1,000 ms unless you give `--segment-ms`, and the last may be short. A cut may be
+off by a frame, also at a variable frame rate. Cuts may drift by 0.5%, so 30 frames at 29.97 a second pass for a second.
+Renditions must have their cuts at the same times, and no file's times may jump back.
+
+Other files are refused, with an `ffmpeg` command for each that needs mending, and with a `--segment-ms` if one fits all.
+A file that was trimmed without encoding keeps its hidden frames, from the key frame before its start.

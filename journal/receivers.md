@@ -160,3 +160,44 @@ A first receiver that forks its siblings needs no extra process, but a pause of 
 the receivers that it had not reached count as killed with it.
 
 The limit rests on CPU time. By the clock, a start before air time is slow whenever a machine's hosts all start together, and a passing load would refuse a good run.
+
+## The rules in detail, as of 0.6.0
+
+### Receivers
+
+A receiver is a `layercast-receiver` process. It is a child of its host and dies with it. A host's phones are
+dealt evenly over its receivers, and a receiver's crash or stray write reaches only its own.
+
+| When | A receiver |
+|---|---|
+| A block is published | Plays each of its phones once, in [cohorts](cohorts.md#cohorts). The earliest deadline comes first. |
+| The deadline passes | Abandons the segment. No layer counts from 5 ms before, or a twentieth of what the spread leaves if that is less, so that each decode can be [confirmed](confirmed-deadlines.md#confirmed-deadlines). Unfinished phones keep the layers that they have, with the cause `missed`. They are other ones each time. |
+| It dies | Is started again at once. The ring still holds every block before its deadline, with [its clock](run-time.md#time), and the result table the phones that were played, so it goes on with the others. |
+| It is slow or stopped | Is left alone. A host never kills a receiver before the run is over. |
+
+Hosts run at nice 5. A host's receivers run so much lower that those on one core together weigh less than it
+does, from nice 6 down to nice 19. So overload costs outcomes before it costs air time.
+With hundreds of overloaded receivers to a core, the towers and relays fall behind as well.
+
+### Starting
+
+A host starts one `layercast-receiver` as a starter. It reads the settings, forks every receiver that is wanted as a
+child of the host, and ends. So 400 receivers that die together are back in about 0.1 s on five cores. `ps` shows each
+one's host and number, from 0.
+
+Before air time a receiver touches the memory that its first segment needs, and moves once to a CPU that its number picks. Its host measures the CPU time of the
+start. `run` refuses more receivers than a host could start in an eighth of two segments, since a restart on air takes
+three to five times as long. On one core it is a quarter. It names a number that would do. After its last batch a host keeps its receivers until the last deadline, or for
+one segment if that is sooner, since other hosts on its machine may still be decoding.
+
+### What a host needs
+
+| Resource | Amount |
+|---|---|
+| Shared memory | 2 + `deadline_ms` / `segment_ms` segments, rounded up: 8 MB for Kestrel Arena. It is not in `/dev/shm`, and goes when the host does. |
+| Own memory | About 7 s of the stream with segments of 1 s, and up to four long segments: it holds each slot once to relay it, and once to publish it |
+| Processes | One for each receiver, and one more while they start |
+| Memory | For a receiver of one phone, at its peak: 0.7 MB for Kestrel Arena, and under 1 MB with any `[coding]` scheme, field or density. Larger layers and traces add to it. |
+| Open files | None for each receiver |
+
+A host that meets a limit of the machine names it, and `run` exits with status 4 before air time.

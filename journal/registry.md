@@ -50,3 +50,18 @@ etcd checks a peer's address against its certificate, and has no flag to check a
 
 A trust anchor is only a name and a public key, so the others make one from the certificate that they see on its link. A dead identity is now found by its name, and not
 by its address.
+
+## The rules in detail, as of 0.6.0
+
+### Move a node
+
+Stop the node if it still runs, and start it on the new machine with the same files. That works for every role, also during a run, and
+no other node restarts. Each node tells the members and collectors where it is, and they tell the rest.
+
+| Its address in `cluster.toml` | It says that it is at |
+|---|---|
+| None, or an IP address that its machine lacks | The address that the others see it call from. A listed node behind a NAT keeps the listed one. |
+| A name, or an IP address of its machine | That one. Point the name at the new machine, edit that machine's file, or give `node --address`. |
+
+A node or command that starts must find one member or collector where its own `cluster.toml` says. So update the copies before the
+last of those six moves. Adding a host beyond those that `init` made takes new keys, so make the pool as large as it may ever be, and use `--min-hosts`.

@@ -123,3 +123,44 @@ what sizing had measured. Busy siblings of the virtual cores are the likely caus
 
 The advice is now three fifths of the limit, or 48% of a core. That costs `--fit` a fifth of its crowd, and the crowds in
 [cohorts.md](cohorts.md) predate it. A crowd at the limit itself still needs a quiet machine.
+
+## The rules in detail, as of 0.6.0
+
+### How `run` sizes a machine
+
+Before a local run it measures the load on the machine itself.
+
+1. It picks the segments that could be dearest: those with the most bytes, or the greatest sum of
+   squared layer sizes, up to each group's target and over all layers. Shed layers do not count. It also picks
+   the largest segment for each degree of loss that events and shared fades bring.
+2. It plays each with up to 4,000 of the crowd's phones, in [cohorts](cohorts.md#cohorts) as a receiver does. If the
+   dearest would keep 40% of the machine busy, it plays that again on all cores at once.
+3. The phones need the sum of their work in each `segment_ms`, whatever the spread and the deadline.
+4. It starts up to 256 real receivers, and times their start and their first segment, which is their dearest.
+5. It takes off the towers' planning and encoding, and the nodes: 0.3 cores for the back end, and 4 to 5% of a core for each host.
+   Short segments cost more: at 100 ms, half a core and 9%.
+6. The phones and receivers may fill four fifths of the rest. `--fit` takes three fifths of that crowd, since a busy neighbour can halve the speed of a virtual core.
+
+By default there is up to one receiver to a core, rounded up so that all hosts have as many. One core in 16 gets none.
+
+The *margin* is `deadline_ms` less `spread_ms`. However small the crowd, `run` refuses:
+
+- a phone that takes over four fifths of the margin, counting the receivers that play on its core meanwhile;
+- so many hosts that their work of 100 ms would fill every core for four fifths of the margin. At 50 ms, that is over nine to a core.
+
+It also refuses a run that a tower cannot plan or encode in real time, and more receivers than a host can
+[restart in two segments](receivers.md#starting).
+
+A tower, store member or collector starts at full speed, and outranks the phones. So in a local run one that starts
+again keeps to a third of the cores, from 1 to 3, or to half of the spare ones if that is more. If the scenario kills or restarts such a node,
+those cores are set aside for the whole run: hosts keep off them, and the phones must fit the rest. The store then takes
+longer to return, which counts against `plan_ahead`. There is no split while the hosts' weight with the scheduler
+is enough for their load: a twentieth of the machine for two hosts, and three quarters for 100.
+
+Cores are those of its CPU affinity and control groups. Free memory is the least of the machine's and of
+what each control group above it has left before it is throttled or killed, in version 1 or 2. The disk needs 390 MB for the store, and
+a byte a slot for each plan. On a cluster, `run` [times each machine](dealing.md#rehearse), and checks neither memory nor disks.
+
+A small local run is ready 0.7 s after the command, plus planning. It counts down for 1.4 s, and gives its
+verdict 0.2 s after its last packet. On a cluster the countdown to air is at least 2.2 s, so that the feed
+builds its lead at its usual rate.

@@ -58,3 +58,37 @@ the kernel's usual limit of 500 ppm.
 
 A boot clock's reading means nothing after a reboot, and an old disk looks like a new one. A tower that
 restarts alone therefore stays off air until somebody who is running tells it the time.
+
+## The rules in detail, as of 0.6.0
+
+### Time
+
+Run time is anchored on the operator's `CLOCK_BOOTTIME`. No node reads a wall clock. Each keeps a
+lower and an upper bound, and narrows them once a second with a round trip to the operator and to each
+of its parents. The bounds hold however the delay is split and whoever is paused, and between answers
+they widen by 200 ppm for drift.
+
+The gap between the bounds is the clock's *doubt*. It is about one round trip to the operator. Without the
+operator, the towers' doubt settles at 100 ms, and each relay on the way from them adds a round trip.
+
+Each block has one clock on a host, which lies in the ring. It follows the upper bound, forwards only, and
+both opens the block and judges its deadline. So the doubt takes none of the time between them. Towers send by their upper bound
+too, and the doubt comes out of the lead.
+
+- No block begins on a host whose doubt is over a quarter of the lead. The host logs that, and begins the
+  block late if a better answer comes. Otherwise its phones are `missed`.
+- The store's members keep the time too. A restarted tower takes it from the operator, the other tower or a member. If
+  none has it for 0.4 s, it takes it from its own disk, unless its machine has rebooted, and then from a running host.
+  With none of these it stays off air.
+- A tower draws bounds that are over 100 ms apart together, by 4 ms a second. So without the operator,
+  the towers' clocks keep the time.
+
+An answer outside the bounds shows a faulty clock, and `layercast_clock_contradictions_total` counts it. The peers' latest
+answers then vote: the operator has three votes, a tower two, and a relay or a member one.
+
+| The answer | Takes the place of the bounds |
+|---|---|
+| Is ahead, or lags by at most 50 ms | If it is the operator's, has more votes than they have, or has as many from two peers or more |
+| Lags by more, as after a freeze of that peer with its clock | If it has more votes, from two peers or more, for 4 s |
+| Is a child's | Never. A child is asked only while no peer with a vote has the time. |
+| Answers no question of that link | Never |

@@ -70,7 +70,7 @@ On five cores of an Emerald Rapids Xeon, with 40,000 phones and 431 faults:
 |---|---|
 | Verdict | `kept`; judged, with no rule violated |
 | Outcomes | 213,943,302 of 216,000,000 equal to `simulate`, and all the others absent |
-| Memory | Flat for hosts (up to 25 MB) and collectors (8 MB). A tower's median stays at 63 to 71 MB, with peaks of 86. A store member's grows [with its plans](../docs/store.md), from 39 to 68 MB. |
+| Memory | Flat for hosts (up to 25 MB) and collectors (8 MB). A tower's median stays at 63 to 71 MB, with peaks of 86. A store member's grows [with its plans](../docs/internals/nodes.md#the-store), from 39 to 68 MB. |
 | A collector's disk | 17 MB, or 0.08 bytes an outcome |
 | `report` | 1.6 s in 34 MB |
 | `export` | 216,000,000 rows in 7.5 s, in 16 MB |

@@ -79,7 +79,7 @@ that only in refusing two kinds of damaged number.
 ## The third round
 
 `487de11` ran on 1,000 machines at 1,040 slots, 1.7% above the smallest budget, with the feed ahead of
-the air and the default spread. [docs/scale.md](../docs/scale.md#1000-machines) has the figures. We had
+the air and the default spread. [A section below](#1000-machines) has the figures. We had
 feared the operator's new time link to every host, which had never been tried with over 80. It cost
 nothing that we could see.
 
@@ -93,3 +93,53 @@ and 214 faults. It was `kept`, with nothing unreported, no `feed`, and 1,431 of 
 `missed`. It was not recorded or judged. In segments 525 and 526, 8,000 outcomes on all four hosts were
 `paused` with no fault to explain it; we did not find out whether the machine had stalled. Hosts stayed
 at 12 MB, collectors at 4 to 6 and towers at 30 to 37. Store members crept from about 34 to about 40.
+
+## Measurements from before 0.6.0 was finished
+
+### Choosing a cluster
+
+This advice is that of 0.3.0, and `run` now asks for more cores.
+For Kestrel Arena's 2,500 slots, a stream of 21 Mbit/s. [Performance](../docs/figures.md) has what a phone costs, there
+and in other scenarios.
+
+| You want | Machines | Options |
+|---|---|---|
+| 40,000 phones | One, with 2 cores (4 without GFNI) and 1 GB | None |
+| 1,000,000 phones | One, with 32 cores and GFNI | `--phones 1000000` |
+| 4,000 phones, each its own process | One, with 12 cores and 8 GB | `--phones 4000 --hosts 100 --receivers-per-host 40` |
+| 40,000 phones under real machine faults | 8 + 15 hosts of one core, and the operator's | `--cluster` |
+| 40,000 phones, each its own process | 8 + 991 hosts of one core, and the operator's | `--cluster --receivers-per-host 41` |
+
+| Part | CPU | Memory | Network |
+|---|---|---|---|
+| Receiver | 0.35 to 0.6 ms a segment, and its phones | Under 1 MB with one phone | None |
+| Host | 1.4% of a core, or about 10% as a relay | 25 MB | One stream in, or two in the first tier; up to 8 out, and more after a failure |
+| Tower | 10% of a core, and planning | 90 MB | 8 streams out, and at most 16 |
+| Store member | 2% of a core | [About 35 MB](store-ledgers.md#time-and-space) | Little |
+| Collector | [A tenth of a core](collectors.md#collectors) for 1,000 hosts | 10 MB with 6 hosts, 100 MB with 1,000 | Little |
+
+One host in eight is a relay, and needs 200 Mbit/s out. A host of the first tier needs 50 Mbit/s in.
+Put the cluster and its operator in one data centre if you can, and let UDP pass between the machines.
+
+### 1,000 machines
+
+```sh
+layercast run examples/kestrel-arena.toml --set budget=1040 --segments 150 \
+  --cluster arena --receivers-per-host 41 --out run
+```
+
+With release 0.3.0, 991 hosts ran 40,000 one-phone receivers, on virtual machines of one core and a
+network that lost nothing. The run was on air 12 s after the command. At about 100 s, 50 hosts lost power for 20 s. At
+about 110 s, 50 others were cut off for 37 s. Both sets had hosts of the feed's upper tiers.
+
+| Figure | Value |
+|---|---|
+| Verdict | `kept`; the lowest group had 99.7% |
+| Present outcomes | 5,880,854, each equal to `simulate`'s. None was `feed`, `missed` or unreported. |
+| Absent outcomes | 43,050 `down` and 76,096 `cut_off`, all on struck hosts |
+| Feed delay: median, 99%, 99.9% | 9, 13 and 484 ms, of a lead of 2 s |
+| Acknowledgement: median, 99% | 77 ms, and 12 s for hosts that waited out the cut |
+| A collector during the faults | 7 to 13% of a core, and 100 MB |
+
+The run was recorded and [judged](../docs/promises.md) with `--slack 16`, since a partition took 15 s to reach
+all machines. It broke no rule.

@@ -143,3 +143,39 @@ In Kestrel Arena's profile, hashing is 28%, XOR rows 27%, solving and writing pr
 A Kestrel phone hashes 7,100 lines, and its 1,086 multiply-adds are 17,400 lines. With AVX2, four vector units need 2.7 cycles for a line of XXH3, and two loads a cycle need 1 for a term. That is 37,000 cycles, or 15 µs at
 2.45 GHz, with nothing for solving or for dense rows' extra cost. Zen 3 takes 25.4. In a profile with AVX2 on Zen 5, before bands, hashing and XOR rows were 58% of the time, which is about that share. Dense rows were 10%,
 solving and writing programs 16%, copying 4% and finding packets 3%. So the two loops are near their limits, and what is left to gain is spread thin.
+
+## Measurements from before 0.6.0 was finished
+
+### Phones per core
+
+A figure is the CPU time that one more phone adds to a segment of `simulate --threads 1`: its channel, decoding, hashing and storing its outcome. It is the slope
+between two crowds, in microseconds. `bench/run` times the whole command, so its figures include planning. Each version runs at 0.5% above its own smallest budget.
+[The journal](shuffled-decoder.md) has every run.
+
+### Without GFNI
+
+Commit 7389a55 and release 0.5.0 (5ec6ec6) on an AMD EPYC (Zen 3, AVX2), in a virtual machine that ran nothing else. These are the medians of three alternating runs, and their ranges.
+
+| Work | Slots | Layercast | 0.5.0 | Speed-up |
+|---|---|---|---|---|
+| kestrel-arena | 1,028 | 26.9 (26.6 to 27.5) | 104 (96 to 113) | 3.9 |
+| tight-cell | 729 | 33.4 (32.9 to 33.7) | 37.2 (33.3 to 40.0) | 1.1, within the ranges |
+| measured-venue, a trace | 317 | 5.9 (5.9 to 6.4) | 28.7 (27.5 to 31.2), in 298 slots | 4.9 |
+| A capped ladder of real video | 1,192 | 26.8 (26.7 to 27.1) | 278 (277 to 279) | 10.4 |
+| Football, the first 100 segments | 2,057 | 24.5 (24.1 to 27.2) | 360 (341 to 361) | 14.7 |
+| kestrel-arena, four times the bitrate | 4,103 | 131 (122 to 140) | | |
+| tight-cell, 200-byte packets | 3,594 | 92 (87 to 92) | | |
+| tight-cell, 1,400-byte packets | 526 | 31.9 (31.7 to 33.4) | | |
+
+At 27 µs a core does the work of about 37,000 phones each second. Each costs more when all cores are busy. From the smallest budget to twice that, the cost of a byte falls by 9 to 40%.
+
+### Where the time goes
+
+Shares of the phones' time in kestrel-arena, from one `perf record` each, on a busy AMD EPYC (Zen 5) at 38693ca:
+
+| Kernel | Hashing | XOR rows | Dense rows | Copying strips | Solving, the channel and the rest |
+|---|---|---|---|---|---|
+| `gfni` | 27% | 25% | 4% | 6% | 38% |
+| `avx2` | 31% | 27% | 10% | 4% | 28% |
+
+Every phone hashes all that it decodes, so no code can save that share.

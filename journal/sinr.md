@@ -102,3 +102,33 @@ Simulators disagree on the SINR for 10% BLER. For LTE, OpenAirInterface's curves
 and `plan` gives a headroom in dB.
 
 The three public logs that were read change every 0.5 to 13 s. They give a mean and a drift, but cannot resolve fades. So `fading` has no default, and is never fitted from the file.
+
+## The rules in detail, as of 0.6.0
+
+### The model
+
+Without fading, each slot is lost by itself. The BLER is a logistic curve in dB: 10% at the mode's
+`sinr_db`, and 90% at 0.52 dB less.
+
+With fading, each mode has a two-state [chain](../docs/scenario.md#channels) with Rice's share of time below the
+threshold and his level-crossing rate (LCR). For the Rician factor k, the Doppler frequency fd and Marcum's Q1:
+
+    x        = 10^((mode's sinr_db - 0.26 - seat's sinr_db) / 10)
+    loss     = 1 - Q1(sqrt(2 k), sqrt(2 (k + 1) x))
+    LCR      = fd sqrt(2 pi (k + 1) x) exp(-k - (k + 1) x) I0(2 sqrt(k (k + 1) x))
+    burst_ms = 1000 loss / LCR
+
+A sturdy mode's fades lie within a fast one's. A new drift moves the margin, and the fading goes on.
+Two small changes allow for the BLER curve and for the limits below. k counts as k / (1 + k / 800).
+Fades that begin less than once in 20 Doppler periods begin as often as the BLER truly passes 10%, up to that rate.
+
+Where a plan allows 0.5%, true Clarke and Rice fading from 0.3 to 300 Hz failed at most 0.72% of the
+blocks, but for the first case here.
+
+| Limit | Effect |
+|---|---|
+| With a line of sight, a layer's packets may lie a whole number of Doppler periods apart, to within an eighth of one | They then fade alike, which a chain cannot show, and up to 6% of blocks truly fail ([S142](bugs/S142-packets-in-step-with-doppler.md)). A layer with more packets a second than 1.1 times `doppler_hz` is clear of this. |
+| A chain's fades are exponential, and true ones are more even | It asks for more packets than true fading needs, and far more for slow fading with a line of sight. The [journal](sinr.md) has the figures. |
+| A `doppler_hz` above 10 counts as 10 | A faster chain would ask for too few packets. |
+| A chain forgets its state at most 32 times in a Doppler period | The briefest fades last longer. |
+| Fading is flat in frequency, on one antenna | Diversity gets no credit. |

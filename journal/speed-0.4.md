@@ -1,7 +1,7 @@
 # The speed of XOR rows and the priced planner
 
-Every run behind [docs/performance.md](../docs/performance.md) and
-[the planner's figures](../docs/planning.md#figures), which have the method. There were three rounds, each
+Every run behind the pages on performance and planning in the manual of 0.4.0
+(`git show 611951c:docs/performance.md`), which have the method. There were three rounds, each
 of three runs that alternate with 0.3.0 (a291424): of c6d0868, a7aada8 and fd1c0df. The third timed only
 phones without GFNI. The docs give the latest round of each, though the first was better in the tight cell.
 

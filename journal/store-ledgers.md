@@ -81,3 +81,137 @@ would ignore unknown keys, but silently, so the member asks `etcd --version` ins
 Trying the upgrade by hand, I pointed 0.2.0's `run` at new nodes. They refused its links, but it reaches
 etcd directly. It stored its settings uncompressed, and both towers exited on reading them. Every client
 of 0.2.0 demands the key `open`, so that key now carries the version, and other versions find the store closed.
+
+## Measurements from before 0.6.0 was finished
+
+### Time and space
+
+Three members on one shared Zen 5 machine, in a local run with every plan committed by both towers:
+
+| | |
+|---|---|
+| A commit | 4 ms |
+| A first start | 0.4 s |
+| A rebuild from the 5,400 plans of a match | 1.9 s |
+| A rebuild from the 86,400 plans of a day, on four busy cores | 3 s until commits resume, and 75 s until fetches do |
+| A rejoin | 0.5 s. After some thousands of plans it is often 6 s, and 3 s more if the member led. |
+
+| Plans of Kestrel Arena | The member's own memory | etcd's | The data directory |
+|---|---|---|---|
+| 700 | 3 MB | 19 MB | 128 MB |
+| 2,900 | 5 MB | 26 MB | 131 MB |
+| 5,100 | 5 MB | 27 MB | 135 MB |
+| 10,400 | 5 MB | 28 MB | 143 MB |
+
+Memory is `RssAnon`. etcd keeps the last 5,000 to 5,500 entries of its log in memory, two for each
+segment, so it levels off after 2,700 segments. The store keeps every plan of the current run, because
+a key that is gone could take a second plan. Later runs reuse the space of those that were deleted.
+
+## The rules in detail, as of 0.6.0
+
+### Committing a plan
+
+1. A tower sends etcd one transaction: create the segment's key unless it exists, and otherwise read
+   it. A timeout proves nothing, so the tower repeats it on the next member, first after 400 ms and
+   later if answers are slow. It also leaves a member that has held up two writes in a row.
+2. It sends the key and a hash of the value to all three members. Each copies the record from its
+   etcd to its ledger, and answers after the sync.
+3. The plan is committed once two have answered.
+
+So etcd decides which plan a segment has, and the ledgers make it last. Every 2 s a member also
+compares its ledger with its etcd, and gives each what it lacks. So the third copy follows even if nobody asked for it.
+
+The operator reads plans in pages of about half a megabyte, and confirms each page in the same way.
+Settings go in compressed pieces, and `--wait` applies to each piece. The timeouts allow for a link of
+100 kbit/s. Once a new run has begun, earlier ones can commit nothing more. They
+[stay until they are collected](fetching-runs.md#fetch-a-run). `src/cluster/store/store.proto` lists the keys.
+
+### Recovery
+
+A rewound disk looks like any other, and a voter that has forgotten can help to commit a second plan.
+So etcd never starts twice on the same files, and nothing reads them after it has ended.
+
+| Situation | What happens | Commits |
+|---|---|---|
+| One member is down, paused or cut off | The other two carry on. | Go on, after an election if it led |
+| One member is slow, or stalls again and again | If it leads, the other two notice that reads wait for it, by 100 ms on average, and elect one of themselves. They do not if requests between the two are held up as well. | As above |
+| A member starts again, and the others vote | It joins etcd as a learner under a new identity, and is promoted once it has caught up. It confirms nothing until its ledger and etcd each have all of the other's records. | Go on |
+| Two members are paused or cut off | The store waits for one of them. | Stop |
+| A member starts again, and the others have no quorum | It waits until they have one, or until all three are in touch. | Stop |
+| All three are in touch and have no quorum | Each copies its etcd to its ledger and ends it. On a full disk it ends etcd first, and writes the copy from memory. They bootstrap a new cluster, and fill it from all three ledgers. | Resume once it has the newest 1,000 plans of each run |
+| etcd dies, or makes no headway for 10 s with all three in touch | Its member begins again, as after a restart. | As above |
+
+The older plans of a long run follow while towers commit. Fetches and new runs wait for them, and so for all three members.
+
+The first start is a bootstrap from three empty ledgers, so it needs all three members.
+
+A ledger is checked whole at each start. A damaged one is set aside, and every record in it that passes
+its checksum goes into the new one. The other members supply the rest. A log that a power loss tore counts as damaged.
+A ledger of a newer format, with other tables, is refused and left alone.
+
+Towers propose the plans that they hold again whenever the store has been rebuilt.
+
+A member may bring back a run that the others lack, as when they were started before their volumes were mounted. If its
+serial is above that of a run which was begun meanwhile, it is listed only once the next run has begun, so that it does
+not take the air.
+
+Ledgers may disagree about a key, for example when an old disk comes back with a value that was never committed. A
+bootstrap then takes:
+
+1. The value from the latest *generation*. Each bootstrap starts one, and a ledger knows that of each record, even if it died
+   while it joined.
+2. If those disagree, the value that two ledgers hold.
+3. Otherwise none. The segment gets no plan, and only a tower that has one on its own disk airs it. A fetch gives the run's
+   directory the value that the hosts heard.
+
+When a member joins a running store, the store's value stands. Either way each member logs the key, and keeps its own value
+under `unsettled/` until the run is deleted.
+
+### Limits
+
+- A plan is lost only if every copy of it is wiped, rewound or damaged before it is copied
+  again. Even then a tower that aired it stays off air rather than air another.
+- If a member restarts while another is down, nothing commits until that one is back, and `run` names it. The restarted
+  one may have been rewound, and the missing one may hold the other copy of a plan. If its machine is gone, start the node
+  on another with the same keys, and an empty directory.
+- The first rebuild after an upgrade can bring back a run that release 0.4.0 or earlier deleted while a member was down.
+- A tower commits the plans that are due in one transaction: up to 100, or 256 kB. If segments come faster than that, it
+  skips some, which go `off_air`, unless `plan_ahead` makes up for it. `run` refuses segments of 1 ms that `plan_ahead` does not cover.
+- A commit takes several round trips between the members, so keep them close together. A tower waits at most 1 s for
+  etcd's answer.
+- Plans 3 s ahead stay on air with 18% of packets lost. That takes Linux 6.15 or later on members and towers, where the store's
+  connections retransmit after 10 ms. A member must also be allowed `pidfd_getfd` on its etcd, which containers may forbid.
+  Without it, segments can go off air, which is a [known issue](../docs/known-issues.md).
+  Otherwise such loss can hold commits up for several seconds, so keep `plan_ahead` at 10 s or more.
+- A run's plans may take 2 GB when compressed, and `run` refuses more. etcd's own quota is off.
+- etcd maps 10 GiB of address space. Under a `ulimit -v` below 12 GiB it maps 2 GiB less than that limit, or 256 MiB, and commits nothing
+  once its file is that large. A member needs a limit of 2 GiB or more.
+- The package carries the etcd of the Debian that built it, and the store is tested with that. Flags
+  follow the version: etcd 3.6 and later get no experimental one, but have not been run.
+
+### Looking inside
+
+| In the data directory | Holds |
+|---|---|
+| `ledger.db` | The records, in SQLite, each with a checksum |
+| `etcd-scratch/` | The running etcd's files, 128 MB or more. They are never synced, and go when it ends. |
+| `etcd.log`, `etcd.log.1` | etcd's errors. At 1 MiB, or at a new start, the first replaces the second. |
+| `*.damaged*` | Files that failed their checks. The member saved what it could from them. |
+
+The metric `layercast_store_serving` is 1 while a member votes, has a leader and confirms new plans.
+`layercast_store_joins_total` and `layercast_store_foundings_total` count its rejoins and bootstraps, and
+`layercast_store_elections_called_total` the times that it stood against a slow leader.
+
+etcd's client port takes the keys of members, towers and the operator, and its peer port those of members. Others fail in
+the TLS handshake, because etcd gets the cluster's authority with name constraints. They go by the role that each
+certificate states, in the form of a mail address such as `tower@layercast.invalid`. etcd also demands a peer's address in its
+certificate. So a member that has moved signs itself another, and the other two trust its key for that on their peer ports alone.
+
+With the operator's keys, `etcdctl` can read the store on a member's fourth port. Plans and settings
+are zstd frames.
+
+```sh
+etcdctl --endpoints https://10.0.0.1:7403 --cacert DIR/authority.pem \
+  --cert DIR/keys/operator/certificate.pem --key DIR/keys/operator/private-key.pem \
+  get --prefix --keys-only plans/
+```

@@ -54,3 +54,17 @@ a reader had the file open at its end. I held it open through a run with a kill 
 
 A log that is cut is the log of an earlier moment, so the directory is that of an operator who was killed then. No note can tell the
 two apart for good: only the `-shm` file knows the length, and the first reader rewrites it. So this is no bug.
+
+## The rules in detail, as of 0.6.0
+
+### Earlier versions
+
+| Coding version | Release | Has | Checksum |
+|---|---|---|---|
+| 1 | 0.2.0 | Random codes, whose source packets may be repeated in rounds | Of the bytes as they are |
+| 2 | 0.3.0 | Modes, and g interleaved groups, whose local rows are a Cauchy code of one block each | The same |
+| 3 | 0.4.0 | XOR rows in rounds, each of which has every source packet once | In strips |
+| 4 | 0.6.0 | The shuffled code | The same |
+
+A plan is stored in the format of its version, and keeps its bytes and digest. `explain` replays it,
+and a tower airs it, with its own code and checksum. The planner makes only plans of version 4. The library decodes packets of versions 2 to 4.

@@ -33,3 +33,20 @@ Only the last was built. The others were weighed by reading.
 
 A node that fails between the trial and air time still costs both runs. So does a video that is unreadable only after its first 100
 segments, and within `plan_ahead`. A run that fails only at a struck node has lifted the faults of an old run whose operator had gone.
+
+## The rules in detail, as of 0.6.0
+
+### Faults in a scenario
+
+```toml
+[[fault]]
+at_s = 9.2        # from the start of segment 0
+action = "kill"   # or restart, pause, cut
+node = "host-1"
+for_s = 2
+```
+
+They work on one machine and on a cluster alike. `examples/bad-day.toml` strikes every role. A fault belongs to its
+run: it lasts until `--wait` after the last deadline at most, or until another run has taken the air. A new run that needs the
+struck node waits for it. Only if the `run` that struck it has ended does the new one lift the fault first, once the other nodes have
+passed its trial.

@@ -78,3 +78,26 @@ once, since no later report can mend it.
 ## The interval
 
 `intervals.md` tells how it is made, and how the first one failed once fades ran on.
+
+## Measurements from before 0.6.0 was finished
+
+### Speed
+
+Made-up outcomes of Kestrel Arena, a fifth of them below the top layer, on four Emerald Rapids cores:
+
+```sh
+cmake --build build --target synthetic_run
+build/bench/synthetic_run examples/kestrel-arena.toml --segments 5400 --hosts 1000 --out match
+time layercast report match
+time layercast export match > /dev/null
+```
+
+| Phones | Segments | Hosts | `report` | Peak memory | `export` |
+|---|---|---|---|---|---|
+| 40,000 | 5,400 | 2 | 1.6 s | 47 MB | 3.7 s |
+| 40,000 | 5,400 | 1,000 | 5.4 s | 54 MB | 5.4 s |
+| 1,000,000 | 200 | 4 | 2.5 s | 120 MB | |
+| 20 | 100,000 | 1 | 2.2 s | 32 MB | |
+
+Memory grows with the phones, and not with the segments. For a run that fell short over the air, `report` also
+plans [its advice](advice.md#the-advice), after it has printed the verdict.

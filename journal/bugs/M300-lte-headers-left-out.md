@@ -14,7 +14,7 @@ header and the library's signature.
 
 ## Fix
 
-docs/modes.md lists every header: 64 + 64 + 28 + 4 = 160 bytes. The last 4 are an allowance for RLC and MAC, and come from no
+docs/scenario.md lists every header: 64 + 64 + 28 + 4 = 160 bytes. The last 4 are an allowance for RLC and MAC, and come from no
 standard's text. The example's payloads are 839, 1,460 and 2,321 bytes.
 
 ## Cost

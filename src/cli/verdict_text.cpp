@@ -102,7 +102,7 @@ void add_cluster_facts(std::vector<Row>& facts, const Verdict& verdict) {
   facts.push_back(
       {"Restarts", fmt::format("{}, {}", nodes, counted(measured.receiver_restarts, "receiver"))});
   add_times(facts, "Decoded", measured.decode_times, "after the segment's end");
-  add_times(facts, "Latency", measured.latencies, "from the last slot needed to the decode");
+  add_times(facts, "Latency", measured.latencies, "from a segment's last slot to the decode");
   add_times(facts, "Feed delay", measured.feed_delays, "from a tower to a host");
   add_times(facts, "Acknowledged", measured.acknowledgement_times, "after sealing");
 }

@@ -1,4 +1,4 @@
-"""The tests' marks, the README's known issues and the journal name the same open bugs."""
+"""The tests' marks, the known issues and the journal name the same open bugs."""
 
 import re
 
@@ -8,6 +8,7 @@ from cases.marks import files_by_bug
 
 CASES = files_by_bug()
 JOURNAL = {file.name.partition("-")[0]: file for file in ROOT.glob("journal/bugs/*-*.md")}
+KNOWN_ISSUES = (ROOT / "docs/known-issues.md").read_text()
 
 
 def test_the_journal_has_every_case_and_calls_the_same_bugs_open() -> None:
@@ -19,7 +20,14 @@ def test_every_open_bug_has_a_case() -> None:
     assert OPEN <= set(map(bug_of, CASES))
 
 
-def test_the_readme_lists_exactly_the_open_bugs() -> None:
-    readme = (ROOT / "README.md").read_text()
-    section = readme.partition("## Known issues")[2].partition("\n## ")[0]
-    assert set(re.findall(r"^- \[(\w+)\]", section, re.MULTILINE)) == OPEN
+def bugs_in(text: str) -> list[str]:
+    return sorted(re.findall(r"^- \[(\w+)\]", text, re.MULTILINE))
+
+
+def test_the_known_issues_are_exactly_the_open_bugs() -> None:
+    assert bugs_in(KNOWN_ISSUES) == sorted(OPEN)
+
+
+def test_the_readme_repeats_exactly_those_that_lose_data_or_give_a_wrong_answer() -> None:
+    gravest = re.findall(r"(?s)\n## (?:Lost data|Wrong answers)\n(.*?)(?=\n## |$)", KNOWN_ISSUES)
+    assert bugs_in((ROOT / "README.md").read_text()) == bugs_in("\n".join(gravest))

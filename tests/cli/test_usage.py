@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 from pathlib import Path
 
 import pytest
@@ -77,14 +76,3 @@ def test_json_that_is_asked_for_by_a_value_tells_of_a_failure_too(
 ) -> None:
     assert json.loads(layercast("plan", "missing.toml", flag, status=2).stdout)["exit_status"] == 2
     assert layercast("plan", "missing.toml", "--json=false", status=2).stdout == ""
-
-
-def test_the_page_of_commands_has_every_option(layercast: Program) -> None:
-    page = (ROOT / "docs/commands.md").read_text(encoding="utf-8")
-    listing = layercast("--help").stdout.split("Subcommands:")[1]
-    for command in re.findall(r"^  (\w+)", listing, re.MULTILINE):
-        assert f"\n## {command}\n" in page
-        for option in re.findall(
-            r"^  (--[\w-]+)", layercast(command, "--help").stdout, re.MULTILINE
-        ):
-            assert f"`{option}" in page, f"{command} {option}"

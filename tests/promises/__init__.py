@@ -1,4 +1,4 @@
-"""Checks Layercast's promises from outside: see docs/promises.md.
+"""Checks Layercast's promises from outside: see docs/internals/testing.md.
 
 It shares no code with the product. It speaks the wire formats and runs the commands.
 """

@@ -35,7 +35,7 @@ class Header:
 
 
 def layer_checksum(layer: bytes, packet_bytes: int) -> int:
-    """What the headers of this layer must carry, by docs/coding.md."""
+    """What the headers of this layer must carry, by docs/internals/coding.md."""
     packets = [layer[at : at + packet_bytes] for at in range(0, len(layer), packet_bytes)]
     strips = (
         packet[at : at + STRIP_BYTES].ljust(STRIP_BYTES, b"\0")

@@ -1,5 +1,5 @@
 # CTest reads this as it starts. Each core that it may use becomes a resource, and each test gets the
-# cores that it declares for itself alone. See docs/testing.md.
+# cores that it declares for itself alone. See docs/internals/testing.md.
 if(COMMAND schedule)
   return()
 endif()

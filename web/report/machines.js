@@ -38,7 +38,7 @@ function deadlineParts(report) {
     chart("The slowest verified decode, over time", deadlineDrawing(report)),
     table(["Time", "Median", "99%", "99.9%", "Slowest"], [
       ...row("From a frame's end to a checked decode", decodes),
-      ...row("From the last packet needed to a checked decode", report.latency_ms),
+      ...row("From a segment's last packet to a checked decode", report.latency_ms),
       ...row("From a tower to a host", report.feed_delay_ms),
       ...row("From a host's result to its being stored", report.acknowledgement_ms),
     ]),

@@ -16,7 +16,7 @@ std::string describe(const Shedding& shed);
 // `shed` has one for each group. Nothing if no target is shed.
 std::optional<std::string> shedding_note(const Scenario& scenario, std::span<const Shedding> shed);
 
-// A `shed` of docs/results.md.
+// A `shed` of docs/json.md.
 nlohmann::ordered_json shedding_json(const Shedding& shed);
 
 }  // namespace layercast::inline results

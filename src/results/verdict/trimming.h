@@ -19,7 +19,7 @@ std::string cut_text(const Scenario& scenario, std::uint32_t segment);
 // A plan's lines on what its cap may cut, and does. None without a cap.
 std::string cap_text(const Scenario& scenario);
 
-// As in docs/cap.md. Null without a cap.
+// As in docs/json.md. Null without a cap.
 nlohmann::ordered_json trimmed_json(const Scenario& scenario);
 
 }  // namespace layercast::inline results

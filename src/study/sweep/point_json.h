@@ -1,4 +1,4 @@
-// The fields of one point of a sweep, as docs/sweeps.md lists them.
+// The fields of one point of a sweep, as docs/json.md lists them.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>

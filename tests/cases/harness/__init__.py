@@ -1,1 +1,1 @@
-"""What the cases share. See ../README.md."""
+"""What the cases share. See docs/internals/testing.md."""

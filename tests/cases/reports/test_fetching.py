@@ -43,7 +43,7 @@ from promises.faults import Kind
 @fault_case("B20")
 def test_a_fetch_with_few_plans_makes_no_run_whole():
     """A fetch that got few of a run's plans, since the store lacked the run just then, must not
-    make it whole. The members were started before their volumes were mounted, as docs/store.md
+    make it whole. The members were started before their volumes were mounted, as the journal
     allows.
 
     With --control, that fetch is left out.
@@ -709,7 +709,7 @@ def test_a_run_on_air_is_not_collected():
 
 @fault_case("S11")
 def test_plans_are_fetched_over_a_slow_link():
-    """A run of 600 plans is fetched over a link of 100 kbit/s, which docs/store.md allows for."""
+    """A run of 600 plans is fetched over a link of 100 kbit/s, which the store allows for."""
     LINK = """ip netns add far
 ip link add name near type veth peer name far netns far
 ip address add 198.18.0.1/24 dev near
