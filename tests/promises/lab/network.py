@@ -76,6 +76,12 @@ class Network:
         pairs = ", ".join({f"{sender.address} . {other.address}" for sender, other in routes})
         return self._filtering([f"ip saddr . ip daddr {{ {pairs} }} drop"])
 
+    def parting(self, near: list[Node], far: list[Node]) -> contextlib.AbstractContextManager[None]:
+        """The same between two sides, both ways. Their pairs would be too many for one rule."""
+        sides = [", ".join({node.address for node in side}) for side in (near, far)]
+        ways = itertools.permutations(sides)
+        return self._filtering([f"ip saddr {{ {a} }} ip daddr {{ {b} }} drop" for a, b in ways])
+
     def blocking_udp(self, node: Node) -> contextlib.AbstractContextManager[None]:
         ends = (f"ip {end} {node.address}" for end in ("saddr", "daddr"))
         return self._filtering(

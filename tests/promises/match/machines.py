@@ -6,7 +6,6 @@ import os
 import subprocess
 import time
 from dataclasses import replace
-from itertools import product
 from pathlib import Path
 
 from promises.cluster import Node
@@ -79,7 +78,7 @@ class Machines:
                 inside = {fault.node for fault in faults}
                 near = [node for node in self._all if node.name in inside]
                 far = [node for node in self._all if node.name in first.peers]
-                undo.enter_context(self._parting(near, far))
+                undo.enter_context(self._network.parting(near, far))
             else:
                 self._take_away(first)
                 if math.isinf(first.end):
@@ -99,10 +98,5 @@ class Machines:
         node = self._running.pop(loss.node)
         if loss.kind is Kind.NOTICE:
             self._vanished.enter_context(node.killed(NOTICE_S))
-        self._vanished.enter_context(self._parting([node.node], self._all))
+        self._vanished.enter_context(self._network.parting([node.node], self._all))
         self._vanished.enter_context(node.killed())
-
-    def _parting(
-        self, near: list[Node], far: list[Node]
-    ) -> contextlib.AbstractContextManager[None]:
-        return self._network.dropping([*product(near, far), *product(far, near)])
