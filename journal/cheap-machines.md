@@ -33,9 +33,20 @@ Each is one run, on cores of their own of a busy machine.
 | Medium | 34,000 | `kept` | 6.8 s | 0.55% | 1,041 of 4,080,000 outcomes `missed`, so the trial failed |
 | Medium again, to record delays | 43,000 | `kept` | 6.8 s | 0.54% | None |
 
-Those misses were 31 groups of at most one cohort each, on slow and fast hosts alike. Six to eleven hosts shared a core, and receivers take turns only within one host.
-So a core that is held up soon costs a cohort its margin. The cause was not proved: the first run did not record delays of single cores, and the second had only one, of 41 ms.
+Those misses were 31 groups of at most one cohort each, on slow and fast hosts alike. Of them, 28 lay in segments 64 to 104, on up to six hosts at once.
+That run's hosts took 502 core-seconds for 34,000 phones, and the second's 316 for 43,000. So other work on the same physical cores is the likely cause. It was not proved.
+We first blamed that receivers take turns only within one host. But twelve to a core are one wave at this margin anyway.
 The first was also offered a fifth fewer phones, so the machine was slower then.
+
+The small match is far from that edge. With a busy loop on each of its five cores, both kinds passed, and the slowest cohort took 75 ms of its 250.
+
+## The full match
+
+The first try, at c49ae190 on 32 idle virtual cores, gave **no verdict**. The lab put the zone's cut into one nft rule of 20,000 pairs of addresses, which was too long for a netlink message.
+So no zone was cut, and the lab ended the run after its last fault, at segment 283 of 300. A cut now lists the two sides.
+
+Until then 115,000 phones played on 190 hosts, through the losses, the replacements and the tower's move. The machine was about 35% busy.
+Of 30.8 million present outcomes none was `missed`, 0.23% were in doubt, and the slowest cohort took 136 ms. The worst group stood at 99.48%. Nothing was compared with `simulate`.
 
 ## The rules in detail, as of 0.6.0
 
