@@ -10,6 +10,7 @@
 #include "core/planner/evaluation/run_reach.h"
 #include "core/planner/probability/run_risk.h"
 #include "core/planner/report/prediction.h"
+#include "core/planner/run/prices.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -121,6 +122,17 @@ bool is_as_safe(double risk, double with_dense_rows) {
   return risk <= (with_dense_rows > kAcceptedRisk ? with_dense_rows + error : kAcceptedRisk);
 }
 
+// A large block's certificate has few paths, and so a wide margin. Attempts that each go to the
+// limit then mend one promise at the cost of another. Here all get ever more room together.
+std::optional<CertifiedRun> certified_off_the_limit(Policy policy) {
+  for (const double more : {1.015, 1.015, 1.03}) {
+    for (Terms& terms : policy.terms) terms.correction *= more;
+    if (settle_prices(policy).ratio > 1) break;
+    if (std::optional<CertifiedRun> found = certified_once(policy)) return found;
+  }
+  return std::nullopt;
+}
+
 class CodeTrials {
  public:
   CodeTrials(const CertifiedRun& dense, std::vector<std::size_t> layers)
@@ -131,6 +143,7 @@ class CodeTrials {
     Policy policy = dense_.policy();
     policy.codes = {codes};
     std::optional<CertifiedRun> found = certified(policy, Effort::kUsual, true);
+    if (!found && policy.has_one_plan()) found = certified_off_the_limit(policy);
     if (!keeps_bitrate(found)) {
       if (!policy.uses_covers()) return std::nullopt;
       found = certified_once(with_exceptions(policy, layers_));
