@@ -148,7 +148,10 @@ Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_
           .stored_plan = largest_stored_plan(planner),
           .encoding = measure_encoding_cost(planner),
           .receiver = time_receivers(scenario, encoded, receivers, dearest.phone.cpu),
-          .dearest_phone = time_dearest_phone(scenario, encoded)};
+          .dearest_phone = time_dearest_phone(scenario, encoded, Scratch::kAmple),
+          .dearest_lone_phone = leaves_a_phone_alone(scenario.phones(), receivers)
+                                    ? time_dearest_phone(scenario, encoded, Scratch::kLean)
+                                    : Duration()};
 }
 
 Plan dearest_plan(const Planner& planner) {

@@ -22,6 +22,8 @@ struct Costs {
   Duration encoding{};          // The mean of one tower.
   ReceiverCost receiver;
   Duration dearest_phone{};
+  // With a receiver to itself, if the crowd is small enough for that.
+  Duration dearest_lone_phone{};
 };
 
 // From really playing a sample of the crowd here, on all cores if it would keep them busy, and

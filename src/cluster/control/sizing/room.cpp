@@ -56,8 +56,10 @@ MachineSpeed measure_speed(const Scenario& scenario, Plan plan, std::uint32_t ph
     const EncodedSegment segment = with_made_up_video(std::move(plan));
     TrialSize size{kPilotPhones};
     time_segment(scenario, segment, size);  // It warms the caches.
+    const Scratch scratch =
+        leaves_a_phone_alone(phones, receivers) ? Scratch::kLean : Scratch::kAmple;
     MachineSpeed speed{known_cores.value_or(cores), time_segment(scenario, segment, size),
-                       time_dearest_phone(scenario, segment)};
+                       time_dearest_phone(scenario, segment, scratch)};
     if (phones * speed.phone.cores < kTriflingShare * std::min<double>(cores, receivers)) {
       return speed;
     }

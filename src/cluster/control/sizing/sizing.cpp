@@ -35,10 +35,6 @@ constexpr double kHostWeight = 1.0 / 3;
 // Hundreds that wake together are not dealt evenly to the cores: see journal/run-sizing.md.
 constexpr double kUnevenWakes = 1.25;
 
-// Hosts outrank the receivers, and their timers beat together. So a cohort may lose to them all
-// their work of one beat, which may take this share of the margin.
-constexpr double kMarginForHosts = 0.5;
-
 // What the processes cost beside the phones, on a busy machine: see journal/run-sizing.md.
 constexpr double kFixedCores = 0.3;
 // Each segment takes commits, reports and their syncs. Short ones share those, so that cost levels
@@ -222,12 +218,16 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
   const double margin_s = to_seconds(scenario.times().margin());
   const std::string wider_margin =
       scenario.spread().ms > 0 ? "a smaller spread_ms" : "a longer deadline_ms";
-  const double dearest_s = to_seconds(costs.dearest_phone);
+  const bool is_lone = leaves_a_phone_alone(scenario.phones(), receivers);
+  const double dearest_s =
+      to_seconds(std::max(costs.dearest_phone, is_lone ? costs.dearest_lone_phone : Duration()));
   if (dearest_s >= kUsableShare * margin_s) {
     sizing.limit =
         fmt::format("one phone takes up to {:.1f} ms here, and the deadline leaves it {:.0f} ms",
                     dearest_s * 1000, margin_s * 1000);
     sizing.remedy = "smaller layers or " + wider_margin;
+    if (to_seconds(costs.dearest_phone) < kUsableShare * margin_s)
+      sizing.remedy = "more phones to a receiver, " + sizing.remedy;
     return sizing;
   }
 
@@ -275,8 +275,9 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
                                sizing.hosts, overhead, for_hosts.cores);
     return sizing;
   }
+  // Hosts outrank the receivers, so a cohort may lose to them all their work of one beat.
   if (const double beat_s = to_seconds(kBeat) * hosts / for_hosts.cores;
-      beat_s > kMarginForHosts * margin_s) {
+      beat_s > kUsableShare * margin_s) {
     sizing.limit = fmt::format(
         "{} hosts may take every core for {:.1f} ms, and the deadline leaves a phone {:.0f} ms",
         sizing.hosts, beat_s * 1000, margin_s * 1000);

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <deque>
 #include <future>
+#include <utility>
 
+#include "cluster/receiver/lean_heap.h"
 #include "cluster/receiver/player.h"
 
 namespace layercast::inline control {
@@ -27,6 +29,28 @@ struct TrialReceiver {
   ResultTable table;
   Player player;
 };
+
+Duration time_phone(Phones& phones, std::uint32_t phone) {
+  const Duration before = process_cpu_time();
+  phones.play(phone);
+  return process_cpu_time() - before;
+}
+
+std::uint32_t dearest_phone(const Scenario& scenario, const EncodedSegment& segment) {
+  constexpr std::uint32_t kPhonesOfAGroup = 8;
+  Phones phones(scenario);
+  phones.tune(segment.air());
+  std::pair<Duration, std::uint32_t> dearest{};
+  for (const Group& group : scenario.groups) {
+    for (std::uint32_t i = 0; i < std::min(group.phones, kPhonesOfAGroup); ++i) {
+      const std::uint32_t phone = group.first_phone + i;
+      // A record must be set twice, since the machine may have been at fault.
+      if (const Duration once = time_phone(phones, phone); once > dearest.first)
+        dearest = std::max(dearest, {std::min(once, time_phone(phones, phone)), phone});
+    }
+  }
+  return dearest.second;
+}
 
 }  // namespace
 
@@ -66,24 +90,16 @@ PhoneCost time_segment(const Scenario& scenario, const EncodedSegment& segment,
   return {cpu, to_seconds(cpu) / to_seconds(scenario.times().frame_length())};
 }
 
-Duration time_dearest_phone(const Scenario& scenario, const EncodedSegment& segment) {
-  constexpr std::uint32_t kPhonesOfAGroup = 8;
-  Phones phones(scenario);
-  phones.tune(segment.air());
-  const auto time = [&](std::uint32_t phone) {
-    const Duration before = process_cpu_time();
-    phones.play(phone);
-    return process_cpu_time() - before;
+Duration time_dearest_phone(const Scenario& scenario, const EncodedSegment& segment,
+                            Scratch scratch) {
+  const std::uint32_t phone = dearest_phone(scenario, segment);
+  const auto time_as_first = [&] {
+    Phones phones(scenario, chosen_kernel(), scratch);
+    phones.tune(segment.air());
+    LeanHeap::trim();  // A receiver of few phones gives its pages back after each segment.
+    return time_phone(phones, phone);
   };
-  Duration dearest{};
-  for (const Group& group : scenario.groups) {
-    for (std::uint32_t i = 0; i < std::min(group.phones, kPhonesOfAGroup); ++i) {
-      // A record must be set twice, since the machine may have been at fault.
-      const Duration once = time(group.first_phone + i);
-      if (once > dearest) dearest = std::clamp(time(group.first_phone + i), dearest, once);
-    }
-  }
-  return dearest;
+  return std::min(time_as_first(), time_as_first());
 }
 
 }  // namespace layercast::inline control

@@ -4,6 +4,7 @@
 
 #include "cluster/receiver/ring.h"
 #include "core/coding/encoder.h"
+#include "core/coding/scratch.h"
 #include "core/scenario/scenario.h"
 #include "os/clock.h"
 
@@ -27,7 +28,14 @@ void publish(const EncodedSegment& segment, RingWriter& ring);
 PhoneCost time_segment(const Scenario& scenario, const EncodedSegment& segment,
                        const TrialSize& size);
 
-// The CPU time of the dearest of a few phones from each group, each in a cohort of its own.
-Duration time_dearest_phone(const Scenario& scenario, const EncodedSegment& segment);
+// Whether some receiver gets just one, of so many phones.
+inline bool leaves_a_phone_alone(std::uint32_t phones, double receivers) {
+  return phones < 2 * receivers;
+}
+
+// The CPU time of the dearest of a few phones from each group, as the first that a receiver plays
+// in the segment. That one also draws the rows. A phone that has its receiver to itself is lean.
+Duration time_dearest_phone(const Scenario& scenario, const EncodedSegment& segment,
+                            Scratch scratch);
 
 }  // namespace layercast::inline control

@@ -82,6 +82,18 @@ TEST(Sizing, RefusesAPhoneThatOutlastsTheMarginThoughCoresAreIdle) {
   EXPECT_THAT(size(900, 4).limit, HasSubstr("share a core"));
 }
 
+TEST(Sizing, RefusesAPhoneThatOutlastsTheMarginOnlyWhenItIsAlone) {
+  const auto size = [](std::uint32_t phones) {
+    Scenario scenario = crowd_of(phones);
+    scenario.spread_ms = 950;
+    const Costs costs{.phone = phone_of(15ms), .dearest_phone = 20ms, .dearest_lone_phone = 60ms};
+    return size_for({4, kPlentyOfMemory}, scenario, costs, {2, 2});
+  };
+  EXPECT_GE(size(8).phones_that_fit, 8);
+  EXPECT_EQ(size(7).phones_that_fit, 0);
+  EXPECT_THAT(size(7).remedy, HasSubstr("more phones to a receiver"));
+}
+
 TEST(Sizing, FitsNothingWhenTheProcessesAloneFillTheMemory) {
   const Sizing sizing = size_for({32, 1 << 30}, crowd_of(4000), {phone_of(20us)}, {100, 40});
   EXPECT_EQ(sizing.phones_that_fit, 0);
@@ -187,6 +199,7 @@ TEST(Sizing, RefusesHostsWhoseBeatCouldFillTheMargin) {
   EXPECT_EQ(size(20, 950).phones_that_fit, 0);
   EXPECT_THAT(size(20, 950).limit, HasSubstr("20 hosts"));
   EXPECT_THAT(size(20, 950).remedy, HasSubstr("fewer hosts"));
+  EXPECT_GE(size(16, 950).phones_that_fit, 200);
   EXPECT_GE(size(20, 750).phones_that_fit, 200);
   EXPECT_GE(size(2, 950).phones_that_fit, 5000);
 }
