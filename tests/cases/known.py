@@ -15,6 +15,7 @@ OPEN = {
     "S227",
     "S229",
     "S230",
+    "S321",
 }
 
 # Bugs that were found twice: the later ID, and the first.
