@@ -151,4 +151,17 @@ each receiver one cohort. The verdict's `latency_ms` counts from the cohort's st
 | A late block | Is published once it is whole, or at its end on air with what it has. If that leaves less than `segment_ms`, it takes the host's [excuse](excuses.md#why-slots-were-missing). Without one, misses are `feed` or `off_air`, up to the share of that time which was lost. |
 | A cohort's size | What takes an eighth of the margin, by the wall time of the last cohorts. In each segment it starts at one phone, and at most doubles. |
 | Order | Every cohort mixes the groups, and each segment starts with other phones. So overload favours nobody. |
-| Receivers that share a core | Take turns in waves, over four fifths of `segment_ms`, or what a late block leaves. A wave has one receiver on a core for each 32 ms of margin, and each group is spread over the waves. Hosts share their cores if they are listed at one address, or run on the same CPUs and network. |
+| Receivers that share a core | Take turns in waves, over four fifths of `segment_ms`. A wave has one receiver on a core for each 32 ms of margin, and each group is spread over the waves. Hosts share their cores if they are listed at one address, or run on the same CPUs and network. |
+
+## Crowds that became smaller
+
+A review on two busy vCPUs, with one run of each, found three scenarios in which `--fit` advises fewer phones than 5ec6ec6 did. The causes are not traced yet.
+`--fit` now takes three fifths of the limit for three quarters, which explains only a fifth off each.
+
+| Scenario | 5ec6ec6 | Now |
+|---|---|---|
+| Segments of 100 ms | 28,000 | 12,000 |
+| `corrupt` | 17,000 | 9,300 |
+| Large systematic layers | 2,900 | 1,900 |
+
+A deadline of 5 ms on two cores is now refused, and so is one huge plain layer.
