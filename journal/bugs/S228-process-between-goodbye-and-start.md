@@ -21,3 +21,5 @@ Doubting all such links would cost every replacement with notice several segment
 ## Test
 
 `tests/cases`, case S228. `Losses.NorThatOfOneWhichSearchesBetweenAGoodbyeAndAStart`.
+
+The fix is a second way in which collectors hear a host, so it made the planted bug `gone-although-heard` harmless. That patch now ignores both ways. Its schedule and its unit test are unchanged.
