@@ -52,7 +52,7 @@ def type_in(layercast: Program, directory: Path, command: str) -> subprocess.Com
 
 
 def check_output(done: subprocess.CompletedProcess[str], shown: str) -> None:
-    """The shown lines are among those printed, in order. One that ends in ... is cut short."""
+    """The shown lines are among those printed, in order. Three dots stand for any text."""
     assert done.returncode == 0, done.stdout
     printed = iter(re.sub(" +", " ", done.stdout).splitlines())
     for line in filter(None, re.sub(" +", " ", shown).splitlines()):
