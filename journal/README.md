@@ -81,6 +81,7 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [Operating 0.5.0](operating.md) | What an operator met, with figures for many hosts and a long run |
 | [Lost hosts](lost-hosts.md) | How others prove that a host is gone |
 | [A match on cheap machines](cheap-machines.md) | One trial in three sizes, and a recount that needs no rule of absence |
+| [The long trials of 0.6.0](trials-0.6.md) | A whole match, and two questions for separate machines |
 | [Records of deletion](records-of-deletion.md) | How the store tells a deleted record from one that it never had |
 | [Whole runs](whole-runs.md) | When the collectors may erase a run |
 | [Salvage](salvage.md) | Saving what a damaged store still has |

@@ -41,8 +41,9 @@ class Cluster:
     def __init__(self, path: Path) -> None:
         self.path = path
         layout = tomllib.loads((path / "cluster.toml").read_text())
+        # A host of a pool has no address, and is taken to have a machine of its own.
         self.nodes = [
-            Node(f"{role}-{number}", entry["address"], entry["port"])
+            Node(f"{role}-{number}", entry.get("address", f"{role}-{number}"), entry["port"])
             for role in ROLES
             for number, entry in enumerate(layout[f"{role}s"], start=1)
         ]

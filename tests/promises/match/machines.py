@@ -17,30 +17,34 @@ from promises.lab.disk import Disk
 from promises.lab.lab import NOTICE_S
 from promises.lab.network import Network, address
 from promises.lab.node import LabNode
-from promises.match.sizes import is_slow
+from promises.match.sizes import Match, is_slow
 
 
-def _cores(node: str) -> list[int]:
-    """Half of the hosts have a third of the hosts' cores, and so half the speed of the others."""
+def _cores(node: str, equal_hosts: bool) -> list[int]:
+    """Of unequal hosts, half have a third of the hosts' cores, and so half the others' speed."""
     cores = sorted(os.sched_getaffinity(0))
-    third = (len(cores) - max(2, len(cores) // 8)) // 3
+    for_hosts = len(cores) - max(2, len(cores) // 8)
+    third = for_hosts // 3
     if third < 1:
         raise RuntimeError("a match needs at least 5 cores")
+    if equal_hosts:
+        return cores[:for_hosts] if role_of(node) == "host" else cores[for_hosts:]
     if role_of(node) != "host":
         return cores[3 * third :]
     return cores[2 * third : 3 * third] if is_slow(node) else cores[: 2 * third]
 
 
 class Machines:
-    def __init__(self, program: Path, home: Path, hosts: list[str], faults: list[Fault]) -> None:
+    def __init__(self, program: Path, home: Path, match: Match, faults: list[Fault]) -> None:
         """`faults` are those that will strike."""
         self._program = program
         self._home = home
+        self._equal_hosts = match.equal_hosts
         self._log = Log(home / "history" / "lab.jsonl")
         self._vanished = contextlib.ExitStack()
         self._running: dict[str, LabNode] = {}
         self.cluster = home / "cluster"
-        self.names = [*STORES, *TOWERS, *COLLECTORS, *hosts]
+        self.names = [*STORES, *TOWERS, *COLLECTORS, *match.host_names]
         successors = [f.node for f in faults if f.kind is not Kind.CUT and math.isfinite(f.end)]
         self._all = [Node(name, address(n), 0) for n, name in enumerate(self.names + successors)]
         self._unused = list(self._all)
@@ -50,7 +54,7 @@ class Machines:
             f"--{role}s={','.join(node.address for node in listed if node.role == role)}"
             for role in ("store", "tower", "collector")
         )
-        init = [str(program), "init", str(self.cluster), *places, f"--host-count={len(hosts)}"]
+        init = [str(program), "init", str(self.cluster), *places, f"--host-count={match.hosts}"]
         subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
 
     def start(self, name: str) -> None:
@@ -58,7 +62,7 @@ class Machines:
         machine = next(node for node in list(self._unused) if node.name == name)
         self._unused.remove(machine)
         own = self._home / "nodes" / f"{name}@{machine.address}"
-        pinned = ["taskset", "--cpu-list", ",".join(map(str, _cores(name)))]
+        pinned = ["taskset", "--cpu-list", ",".join(map(str, _cores(name, self._equal_hosts)))]
         command = [*pinned, str(self._program), "node", str(self.cluster), name]
         node = LabNode(machine, command, Disk(own, set(), Path()), own / "log", self._log)
         self._running[name] = node

@@ -3,6 +3,7 @@
 import concurrent.futures
 import itertools
 import json
+import math
 import re
 import subprocess
 import time
@@ -40,16 +41,22 @@ class _Play:
         self._home = home
         self._faults = match.faults(failing_feed)
         self._right_verdict = "broken" if failing_feed else "kept"
-        self._machines = Machines(program, home, match.host_names, self._faults)
+        self._machines = Machines(program, home, match, self._faults)
         self._findings = Findings()
+        self._settings = list(match.settings)
 
     def hold(self) -> Findings:
         for name in self._machines.names:
             if name not in self._match.dead_hosts:
                 self._machines.start(name)
-        self._await_nodes()
-        phones = int(self._match.load * self._phones_that_fit())
+        if disagreement := self._await_nodes():
+            raise RuntimeError(disagreement)
+        phones = self._match.phones or int(self._match.load * self._phones_that_fit())
         self._findings.figures["phones"] = phones
+        if factor := self._match.budget_factor:
+            budget = math.ceil(factor * self._smallest_budget(phones))
+            self._findings.figures["slots of budget"] = budget
+            self._settings.append(f"budget={budget}")
         witness = Witness()
         try:
             zero, faults, verdict = self._run(phones)
@@ -60,35 +67,42 @@ class _Play:
         (self._home / "delays.csv").write_text("core,start,end\n" + "".join(delays))
         faults = [fault.shifted(-zero) for fault in faults + stalls]
         write_faults(self._home / "faults.csv", faults)
-        self._await_nodes()
+        if disagreement := self._await_nodes():
+            self._findings.violate(Rule.RECOVERY, disagreement)
         self._machines.switch_off()
         subprocess.run(self._command("simulate", phones), capture_output=True)
         self._check_hosts(verdict)
-        self._check_delay(ended_s - sum(stall.end - stall.start for stall in stalls))
+        self._check_delay(ended_s, [stall.shifted(-zero) for stall in stalls])
         self._recount(verdict, faults)
         return self._findings
 
     def _command(self, name: str, phones: int) -> list[str]:
         match = self._match
-        words = [self._program, name, match.scenario, f"--out={self._home / name}", "--json"]
+        words = [self._program, name, match.scenario, "--json"]
         words += [f"--segments={match.segments}", f"--phones={phones}"]
-        words += [f"--set={setting}" for setting in match.settings]
+        words += [f"--set={setting}" for setting in self._settings]
+        if name != "plan":
+            words.append(f"--out={self._home / name}")
         if name == "run":
             words += [f"--cluster={self._machines.cluster}", "--receivers-per-host=1"]
         return list(map(str, words))
 
-    def _await_nodes(self) -> None:
-        """Until `status` calls just those ready that run, each at its present address."""
+    def _await_nodes(self) -> str | None:
+        """Until `status` calls just those ready that run, at their addresses. Else says why not."""
         command = [str(self._program), "status", str(self._machines.cluster), "--json"]
         limit = now() + START_LIMIT_S
         while True:
             nodes = json.loads(subprocess.run(command, capture_output=True).stdout)["nodes"]
             ready = {node["name"]: node["address"] for node in nodes if node["ready"]}
             if not (wrong := ready.items() ^ self._machines.addresses().items()):
-                return
+                return None
             if now() > limit:
-                raise RuntimeError(f"`status` and the lab disagree on {sorted(wrong)}")
+                return f"`status` and the lab disagree on {sorted(wrong)}"
             time.sleep(0.2)
+
+    def _smallest_budget(self, phones: int) -> int:
+        plan = subprocess.run(self._command("plan", phones), stdout=subprocess.PIPE)
+        return int(json.loads(plan.stdout)["min_budget"])
 
     def _phones_that_fit(self) -> int:
         refusal = subprocess.run(self._command("run", 20_000_000), capture_output=True, text=True)
@@ -111,10 +125,11 @@ class _Play:
             for _, rows in itertools.groupby(self._faults, lambda fault: fault.span)
         ]
         with concurrent.futures.ThreadPoolExecutor(len(blows)) as threads:
-            faults = list(itertools.chain(*threads.map(self._machines.strike, blows)))
+            struck = threads.map(self._machines.strike, blows)
         if run.wait() not in (0, 1):
             raise RuntimeError(f"the operator failed: {log.read_text()}")
-        return zero, faults, json.loads(printed.read_text())
+        # A blow that failed raises only here, so the run still gets its verdict.
+        return zero, list(itertools.chain(*struck)), json.loads(printed.read_text())
 
     def _check_hosts(self, verdict: Any) -> None:
         lost = [f.node for f in self._faults if f.role == "host" and f.kind is not Kind.CUT]
@@ -131,9 +146,11 @@ class _Play:
             if "and starts again" in log.read_text():
                 self._findings.violate(Rule.RECOVERY, f"{log.parent.name} ended by itself")
 
-    def _check_delay(self, ended_s: float) -> None:
+    def _check_delay(self, ended_s: float, stalls: list[Fault]) -> None:
+        """Run time goes on during a stall, so one before the last deadline excuses nothing."""
         settings = RunDirectory(self._home / "run").settings
-        delay_s = ended_s - settings.segments * settings.segment_s - settings.deadline_s
+        due_s = settings.segments * settings.segment_s + settings.deadline_s
+        delay_s = ended_s - due_s - sum(s.end - s.start for s in stalls if s.end > due_s)
         self._findings.figures["ms from the last deadline to the verdict"] = round(1000 * delay_s)
         if delay_s > VERDICT_WITHIN_S:
             self._findings.violate(Rule.VERDICT, f"it came {delay_s:.1f} s after the last deadline")

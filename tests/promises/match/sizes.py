@@ -33,6 +33,12 @@ class Match:
     # From half-time, and for longer than the zone's tower has plans.
     cut_s: float
     failing_feed_s: float
+    # In place of `load`.
+    phones: int | None = None
+    # The budget, as a multiple of the smallest.
+    budget_factor: float | None = None
+    # Otherwise half of them are slow.
+    equal_hosts: bool = False
 
     @property
     def host_names(self) -> list[str]:
@@ -62,12 +68,12 @@ class Match:
             self.host_names[FIRST_TIER:], self.dead + self.lost + self.replaced
         )
         for place, relay in enumerate(self.host_names[: FIRST_TIER // 2]):
-            others.insert(self.dead - 1 + 3 * place, relay)
+            others.insert(max(self.dead - 1, 0) + 3 * place, relay)
         return others[: self.dead + self.lost + self.replaced]
 
     def _losses(self) -> list[Fault]:
         victims = self._victims()[self.dead :]
-        replaced = victims[:: len(victims) // self.replaced][: self.replaced]
+        replaced = victims[:: len(victims) // max(self.replaced, 1)][: self.replaced]
         faults = []
         for turn, host in enumerate(victims):
             start = self.losses_until_s * (turn + 1) / len(victims)
@@ -102,6 +108,20 @@ FULL = Match(
 )
 # In a short run on few hosts, the segments in doubt around the losses are over 1% of all.
 SIZES = {
+    "whole": replace(
+        FULL,
+        scenario=KESTREL.with_name("full-match.toml"),
+        settings=(),
+        segments=5400,
+        phones=40_000,
+        budget_factor=1.005,
+        hosts=20,
+        equal_hosts=True,
+        dead=0,
+        lost=2,
+        replaced=0,
+        losses_until_s=3600,
+    ),
     "full": FULL,
     "medium": replace(
         FULL,
