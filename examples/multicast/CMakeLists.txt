@@ -4,7 +4,7 @@
 cmake_minimum_required(VERSION 3.25)
 project(multicast LANGUAGES CXX)
 
-find_package(Layercast 0.4 REQUIRED)
+find_package(Layercast 0.6 REQUIRED)
 find_package(Threads REQUIRED)
 
 add_library(multicast_common STATIC arguments.cpp multicast_socket.cpp session.cpp)
