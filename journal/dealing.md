@@ -49,6 +49,20 @@ Beside a run on air, the timing runs at idle priority, and the last count of cor
 The nodes' own work is charged at the figures of a local run, which are for a busy machine. For 72 hosts on two cores those exceed the
 machine whatever the crowd, and a refusal could name none that fits. So phones are always granted a quarter of the cores. That is a judgement, and no measurement.
 
+## Luck in a timing
+
+I guessed that the dearest of three timings, on all cores at once, would do for any machine. It does for machines of four cores or
+more, whose cores have many neighbours: none of 14 missed over 0.02%. A machine of one core has one neighbour, which doubles or halves
+its speed for seconds on end ([S550](bugs/S550-timed-while-the-neighbour-idles.md)).
+
+| A machine's phone costs | For GFNI on that pool | Against |
+|---|---|---|
+| Its own timing | 21 to 44 µs | Every small host that read under 28 µs with GFNI missed 0.5 to 27%. |
+| The dearest of a longer timing | Not built | One machine stayed fast for 25 s, and every start would wait that long. |
+| At least the median of those with its processor | 34 µs, not run | The slack is a fifth, so a core in its slow spell of over 40 µs would be full. |
+| At least the dearest of those | 44 µs, not run | Among a thousand, one sick machine would set the crowd. |
+| **At least what the slowest tenth of those read** | 40 µs | A machine that really has its cores to itself is underused. |
+
 ## The tree without the hosts that are away
 
 | Option | Against |
@@ -86,7 +100,7 @@ layercast stop arena      # takes the run off the air; what was reported can sti
 It can do without one member, one tower and one collector, whether that is dead or hindered, as by a full disk. It waits 5 s for each,
 and names it. Ctrl-C ends the command, but leaves the run on air.
 
-- Each host starts 40 receivers, or `--receivers-per-host`.
+- Each host starts `--receivers-per-host` receivers. The default is 40, halved until every host could restart its own in time.
 - Phones stay where they were dealt. A machine that slows down during the run shows as `missed`.
 - A video's `files` must be at the same path on both towers.
 

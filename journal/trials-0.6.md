@@ -44,6 +44,9 @@ One zone is cut off for about a minute, with a tower, a store member and a colle
 The run has 900 segments. The plan leaves half of the 1% for faults, which is 4.5 segments of the whole crowd.
 The lost hosts should leave 0.8 in doubt. The rest is for the cut, which last took 15 s to reach all machines.
 
+The large cluster can be had once. So a pilot of 45 such hosts comes first, with the same faults: does a rented core keep 41 receivers
+within a margin of 50 ms at all, and does the recorder work there?
+
 The fault log will have the outer times of each step. The slack will be the longest step, rounded up.
 
 ### Does the deal hold on machines of unequal speed?

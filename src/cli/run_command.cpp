@@ -59,7 +59,7 @@ class RunCommand : public Command {
     options.optional("--cluster", cluster_, "Rehearse on the running cluster that init wrote here");
     options.optional("--hosts", choice_.hosts, "Hosts on this machine");
     options.optional("--receivers-per-host", choice_.receivers_per_host,
-                     "Receiver processes on each host; 40 on a cluster");
+                     "Receiver processes on each host; up to 40 on a cluster");
     options.optional("--min-hosts", min_hosts_,
                      "On a cluster, go ahead with this many hosts; nine tenths");
     options.flag("--force", force_, "Run although the machine or cluster cannot carry the load");
@@ -138,7 +138,22 @@ class RunCommand : public Command {
     return load_scenario(request).scenario;
   }
 
+  // Only by starting its receivers does a host learn how many it could restart.
   ExitStatus run_on_cluster(const Scenario& scenario) {
+    std::uint32_t receivers = choice_.receivers_per_host.value_or(kClusterReceiversPerHost);
+    while (true) {
+      try {
+        return run_on_cluster(scenario, receivers);
+      } catch (const HostCrowded&) {
+        if (choice_.receivers_per_host) throw;
+        receivers /= 2;
+        announce(fmt::format("A host could not restart so many receivers in time. Trying {}.",
+                             receivers));
+      }
+    }
+  }
+
+  ExitStatus run_on_cluster(const Scenario& scenario, std::uint32_t receivers) {
     const RunningCluster cluster(*cluster_);
     const Layout& layout = cluster.layout();
     RehearsalOptions options = rehearsal_options();
@@ -150,7 +165,6 @@ class RunCommand : public Command {
     if (refuse_small_budget(*planner, scenario_.request(), json_))
       return ExitStatus::kBudgetTooSmall;
 
-    const std::uint32_t receivers = choice_.receivers_per_host.value_or(kClusterReceiversPerHost);
     RunSettings draft = settings_for(*planner, layout, receivers);
     std::vector<HostMachine> machines =
         muster_hosts(cluster, draft, dearest_plan(*planner), options);
@@ -177,6 +191,9 @@ class RunCommand : public Command {
         announce(fmt::format("Dealing the phones again, since {}.", lost.what()));
         run.discard();
         leave_out(lost.hosts, machines);
+      } catch (const HostCrowded&) {
+        run.discard();
+        throw;
       }
     }
   }

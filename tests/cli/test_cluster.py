@@ -202,6 +202,17 @@ def test_a_host_that_cannot_get_ready_loses_its_phones(layercast: Program, pool:
     assert pool.equals_simulation("match", "--segments=2")
 
 
+def test_the_default_receivers_are_no_more_than_can_restart(layercast: Program, pool: Pool) -> None:
+    pool.open(hosts=1)
+    pool.start("host-1")
+    options = ("--segments=1", "--phones=40", "--set=segment_ms=4", "--best-effort")
+    refusal = layercast(*pool.run("match", *options, "--receivers-per-host=40"), status=4)
+    assert "host-1 can restart only" in refusal.stderr
+    with layercast.start(*pool.run("match", *options)) as run:
+        assert "Trying 20." in run.communicate()[1]
+    assert pool.phones_by_host("match") == {"host-1": 40}
+
+
 @pytest.mark.needs(cores=3, faults=True)
 def test_a_crowd_is_fitted_and_dealt_by_each_hosts_room(layercast: Program, pool: Pool) -> None:
     cpus = sorted(os.sched_getaffinity(0))

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "os/control_groups.h"
+#include "os/processor.h"
 #include "support/temporary_directory.h"
 
 namespace layercast {
@@ -23,6 +24,17 @@ class MachineTest : public testing::Test {
 
   TemporaryDirectory root;
 };
+
+TEST_F(MachineTest, AProcessorsModelIsNeitherItsClockNorItsCount) {
+  const auto model = [&](const std::string& text) {
+    put("proc/cpuinfo", text);
+    return processor_model(root.path());
+  };
+  const std::string one = "cpu family\t: 26\nmodel\t\t: 2\nmodel name\t: Server\n";
+  EXPECT_EQ(model(one + "cpu MHz\t: 2700\n"), model(one + "cpu MHz\t: 4100\n\n" + one));
+  EXPECT_NE(model(one), model("cpu family\t: 25\nmodel\t\t: 2\nmodel name\t: Server\n"));
+  EXPECT_NE(model("CPU part\t: 0xd0c\n"), model("CPU part\t: 0xd40\n"));
+}
 
 TEST_F(MachineTest, GroupsWithoutLimitsLeaveTheWholeMachine) {
   const double cores = machine().cores;

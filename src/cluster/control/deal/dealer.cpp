@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
 
 #include "cluster/feed/uplink/tree.h"
@@ -38,6 +39,22 @@ Cards cards_in_proportion(std::uint32_t phones, const std::vector<double>& room)
   return cards;
 }
 
+// A rented core is up to twice as fast while its neighbour idles, and a timing cannot tell whether
+// it did. Others with the same processor can: each counts as no faster than the slowest tenth.
+std::vector<HostMachine> without_luck(std::span<const HostMachine> timed) {
+  std::map<std::string, std::vector<PhoneCost>> alike;
+  for (const HostMachine& one : timed) alike[one.speed.processor].push_back(one.speed.phone);
+  for (auto& [processor, costs] : alike)
+    std::ranges::sort(costs, std::greater(), &PhoneCost::cores);
+  std::vector<HostMachine> machines(timed.begin(), timed.end());
+  for (HostMachine& one : machines) {
+    const std::vector<PhoneCost>& costs = alike.at(one.speed.processor);
+    one.speed.phone =
+        std::ranges::max(one.speed.phone, costs[costs.size() / 10], {}, &PhoneCost::cores);
+  }
+  return machines;
+}
+
 std::string limit_of(const Scenario& scenario, std::span<const HostMachine> machines, double fit) {
   if (fit == 0) return "the deadline leaves a phone too little time to decode on any host";
   double cores = 0;
@@ -59,7 +76,8 @@ std::string limit_of(const Scenario& scenario, std::span<const HostMachine> mach
 }  // namespace
 
 Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t receivers_per_host,
-                    std::span<const HostMachine> machines, double cores_of_a_tower) {
+                    std::span<const HostMachine> timed, double cores_of_a_tower) {
+  const std::vector<HostMachine> machines = without_luck(timed);
   Cards cards(hosts);
   for (const HostMachine& machine : machines) {
     for (const std::uint32_t host : machine.hosts) cards[host] = 1;

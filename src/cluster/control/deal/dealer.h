@@ -33,7 +33,7 @@ struct Dealing {
 // while that leaves each half of its room, and otherwise shares in proportion to their room. A
 // crowd that does not fit is dealt all the same.
 Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t receivers_per_host,
-                    std::span<const HostMachine> machines, double cores_of_a_tower);
+                    std::span<const HostMachine> timed, double cores_of_a_tower);
 
 // Takes the hosts, which are in order, off their machines, and drops a machine that has none left.
 void leave_out(std::span<const std::uint32_t> hosts, std::vector<HostMachine>& machines);

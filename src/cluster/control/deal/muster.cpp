@@ -57,7 +57,7 @@ class Muster {
     await_hosts(
         "Nodes that could start", [this] { return prospects(); }, options_.patience);
     const std::string crowded = crowded_host(prospects(), draft_);
-    if (!crowded.empty() && !options_.force) throw MachineFailure(crowded);
+    if (!crowded.empty() && !options_.force) throw HostCrowded(crowded);
   }
 
   void await_hosts(std::string_view task, const std::function<States()>& states,

@@ -260,7 +260,7 @@ class Rehearsal {
 
   void refuse_crowded_hosts(std::span<const NodeState> states) const {
     const std::string why = crowded_host(states, run_.settings());
-    if (!why.empty() && !options_.force) throw MachineFailure(why);
+    if (!why.empty() && !options_.force) throw HostCrowded(why);
   }
 
   void ask_store(const std::function<void(StoreClient&)>& request) {

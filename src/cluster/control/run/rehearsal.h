@@ -37,6 +37,11 @@ struct HostsLost : MachineFailure {
   std::vector<std::uint32_t> hosts;
 };
 
+// A host has more receivers than it could restart in time. The run never went on air.
+struct HostCrowded : MachineFailure {
+  using MachineFailure::MachineFailure;
+};
+
 // Both leave the outcomes, plans and log in the run's directory. They throw MachineFailure if the
 // run never goes on air, or its disk fills. On air, SIGINT, SIGTERM or SIGHUP ends it early with
 // what has been reported, and so does a later run of the cluster. They return the time at which

@@ -1,5 +1,6 @@
 #include "cluster/control/sizing/room.h"
 
+#include <fmt/core.h>
 #include <sched.h>
 
 #include <algorithm>
@@ -8,7 +9,9 @@
 #include <vector>
 
 #include "core/coding/encoder.h"
+#include "core/field/kernel.h"
 #include "os/machine.h"
+#include "os/processor.h"
 
 namespace layercast::inline control {
 namespace {
@@ -59,7 +62,8 @@ MachineSpeed measure_speed(const Scenario& scenario, Plan plan, std::uint32_t ph
     const Scratch scratch =
         leaves_a_phone_alone(phones, receivers) ? Scratch::kLean : Scratch::kAmple;
     MachineSpeed speed{known_cores.value_or(cores), time_segment(scenario, segment, size),
-                       time_dearest_phone(scenario, segment, scratch)};
+                       time_dearest_phone(scenario, segment, scratch),
+                       fmt::format("{} {}", processor_model(), kernel_name())};
     if (phones * speed.phone.cores < kTriflingShare * std::min<double>(cores, receivers)) {
       return speed;
     }

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 
 #include "cluster/control/sizing/trial_segment.h"
 #include "core/coding/plan.h"
@@ -14,6 +15,7 @@ struct MachineSpeed {
   double cores = 0;  // Those that a host there really gets.
   PhoneCost phone;
   Duration dearest_phone{};
+  std::string processor;  // Its model, and the kernel that phones use on it.
 };
 
 // All that shares a machine with its phones.

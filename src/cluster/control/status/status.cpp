@@ -113,6 +113,7 @@ void StatusService::publish() {
     trial.mutable_speed()->set_phone_cpu_ns(trial_.speed->phone.cpu.count());
     trial.mutable_speed()->set_phone_cores(trial_.speed->phone.cores);
     trial.mutable_speed()->set_dearest_phone_ns(trial_.speed->dearest_phone.count());
+    trial.mutable_speed()->set_processor(trial_.speed->processor);
   }
   message.set_machine(machine_);
 
@@ -206,7 +207,8 @@ void StatusMonitor::hear(NodeState& state, std::string_view message) {
     const wire::NodeStatus::TrialResult::Speed& speed = heard.trial().speed();
     now.trial.speed = {speed.cores(),
                        {Duration(speed.phone_cpu_ns()), speed.phone_cores()},
-                       Duration(speed.dearest_phone_ns())};
+                       Duration(speed.dearest_phone_ns()),
+                       speed.processor()};
   }
   now.machine = heard.machine();
   now.is_misled = heard.hosts() < hosts_;

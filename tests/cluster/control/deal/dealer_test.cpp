@@ -12,7 +12,8 @@ class Dealer : public testing::Test {
   void add_machines(std::uint32_t count, double cores, double phones_per_core,
                     std::uint32_t hosts_each = 1) {
     for (std::uint32_t i = 0; i < count; ++i) {
-      machines.push_back({{cores, {20us, 1 / phones_per_core}}});
+      machines.push_back(
+          {{cores, {20us, 1 / phones_per_core}, {}, std::to_string(phones_per_core)}});
       while (machines.back().hosts.size() < hosts_each) machines.back().hosts.push_back(hosts++);
     }
   }
@@ -37,6 +38,25 @@ TEST_F(Dealer, DealsInProportionToSpeedAndCores) {
   EXPECT_GE(dealing.phones_that_fit, 250'000);
   EXPECT_NEAR(1.0 * dealt.seats(21) / dealt.seats(20), 0.5, 0.03);
   EXPECT_NEAR(1.0 * dealt.seats(22) / dealt.seats(20), 8.5, 1);
+}
+
+TEST_F(Dealer, TakesNoMachineToBeFasterThanMostWithItsProcessor) {
+  add_machines(20, 1, 25'000);
+  const PhoneAssignment sober = deal(300'000);
+  const std::uint32_t fit = dealing.phones_that_fit;
+  for (std::uint32_t lucky = 0; lucky < 15; ++lucky) machines[lucky].speed.phone.cores /= 2;
+  const PhoneAssignment dealt = deal(300'000);
+  EXPECT_EQ(dealing.phones_that_fit, fit);
+  for (std::uint32_t host = 0; host < hosts; ++host)
+    EXPECT_EQ(dealt.seats(host), sober.seats(host));
+}
+
+TEST_F(Dealer, LetsNoRareSlowMachineSpeakForItsProcessor) {
+  add_machines(20, 1, 25'000);
+  machines[19].speed.phone.cores *= 2;
+  const PhoneAssignment dealt = deal(300'000);
+  EXPECT_GE(dealing.phones_that_fit, 300'000);
+  EXPECT_NEAR(1.0 * dealt.seats(19) / dealt.seats(18), 0.5, 0.03);
 }
 
 TEST_F(Dealer, DealsALightCrowdEvenly) {
