@@ -1,7 +1,7 @@
 # J101: A restart of all towers and hosts leaves a segment in doubt
 
 Status: fixed
-Found by: the lead, who is a model, in the output of case H15.
+Found by: a model, in the output of case H15.
 
 ## How it showed
 

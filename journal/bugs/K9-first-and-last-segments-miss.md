@@ -1,7 +1,7 @@
 # K9: An accepted run of 16,000 receivers missed in its first and last segments
 
 Status: fixed
-Found by: a review of the limits that earlier rounds admitted, by a model.
+Found by: a review of the limits that earlier releases admitted, by a model.
 
 ## How it showed
 
