@@ -89,6 +89,8 @@ def listed(cluster: Path) -> dict[str, bool]:
         ("0.3.0", "crashed", None),
         ("0.4.0", "stopped", None),
         ("0.4.0", "crashed", None),
+        ("0.5.0", "stopped", None),
+        ("0.5.0", "crashed", None),
     ],
 )
 def test_a_run_is_fetched_whole_from_upgraded_nodes(
@@ -103,7 +105,7 @@ def test_a_run_is_fetched_whole_from_upgraded_nodes(
         file.unlink()
 
     with upgraded(disks) as cluster:
-        assert [*listed(cluster).values()] == [release == "0.4.0"]
+        assert [*listed(cluster).values()] == [release not in ("0.2.0", "0.3.0")]
         copies = run, tmp_path / "new"
         for copy in copies:
             layercast("report", copy, "--cluster", cluster, "--wait", 120)
