@@ -78,15 +78,17 @@ std::uint64_t longest_of(const RangeSet& set) {
   return longest;
 }
 
-std::string why_it_stopped(const Video& video, const Outcome& outcome, const Plan& plan) {
+std::string why_it_stopped(const Video& video, const Group& group, const Outcome& outcome,
+                           const Plan& plan) {
+  const bool renditions = video.streams[group.stream].renditions;
   const std::string next =
-      video.renditions ? "a higher rendition" : fmt::format("layer {}", outcome.layer + 1);
-  if (SentLayers(video, plan.allocation).is_ceiling(outcome.layer)) {
+      renditions ? "a higher rendition" : fmt::format("layer {}", outcome.layer + 1);
+  if (SentLayers(video, plan.allocation).is_ceiling(group, outcome.layer)) {
     return fmt::format("the plan did not send {}, or too little of it for any phone", next);
   }
   switch (outcome.cause) {
     case Cause::kNone:
-      return video.renditions ? "it has the top rendition" : "it has every layer";
+      return renditions ? "it has the top rendition" : "it has every layer";
     case Cause::kLoss:
       return fmt::format("it heard too few packets of {}", next);
     case Cause::kRank:
@@ -105,12 +107,13 @@ std::string why_it_stopped(const Video& video, const Outcome& outcome, const Pla
   return {};
 }
 
-std::string told(const Video& video, const std::optional<Outcome>& outcome, const Plan& plan) {
+std::string told(const Video& video, const Group& group, const std::optional<Outcome>& outcome,
+                 const Plan& plan) {
   if (!outcome) return "unreported";
   const std::string facts =
       fmt::format("{} {}, cause {}", video.noun(), outcome->layer, name_of(outcome->cause));
   return outcome->absent == Absence::kPresent
-             ? fmt::format("{}: {}", facts, why_it_stopped(video, *outcome, plan))
+             ? fmt::format("{}: {}", facts, why_it_stopped(video, group, *outcome, plan))
              : fmt::format("{}, absent: {}", facts, name_of(outcome->absent));
 }
 
@@ -122,13 +125,13 @@ Json outcome_json(const std::optional<Outcome>& outcome) {
 }
 
 // The plan says what was sent, which a phone that heard no header of a layer cannot know.
-Json layers_json(const Replay& replay) {
+Json layers_json(const VideoStream& stream, const Replay& replay) {
   Json list = Json::array();
   for (std::size_t index = 0; index < replay.account.layers.size(); ++index) {
     const LayerAccount& layer = replay.account.layers[index];
     // It never opened the renditions below the one that it plays.
     if (index < replay.account.outcome.layer && !layer.verified) continue;
-    const LayerAllocation& planned = replay.plan.allocation.layers[index];
+    const LayerAllocation& planned = replay.plan.allocation.layers[stream.first + index];
     list.push_back({{"layer", index + 1},
                     {"source_packets", planned.source_packets},
                     {"sent", planned.packets},
@@ -159,18 +162,18 @@ void print_layers(const Video& video, const Json& layers) {
 }
 
 // A layer that this phone lacks must not be left over from another's dump.
-void dump_layers(const Video& video, const Replay& replay, const Path& directory) {
+void dump_layers(const VideoStream& stream, const Replay& replay, const Path& directory) {
   make_directory(directory);
   for (std::size_t index = 0; index < kMaxLayers; ++index) {
     const Path file = directory / fmt::format("layer{}.bin", index + 1);
     const Path joined = directory / fmt::format("play{}.obu", index + 1);
     if (index < replay.account.layers.size() && replay.account.layers[index].verified) {
       write_file(file, as_text(replay.account.layers[index].bytes));
-      if (has_av1_layers(video))
-        write_file(joined, as_text(playable_bytes(video, replay.account, index + 1)));
+      if (has_av1_layers(stream))
+        write_file(joined, as_text(playable_bytes(stream, replay.account, index + 1)));
     } else {
       std::filesystem::remove(file);
-      if (has_av1_layers(video)) std::filesystem::remove(joined);
+      if (has_av1_layers(stream)) std::filesystem::remove(joined);
     }
   }
 }
@@ -191,7 +194,8 @@ class ExplainCommand : public Command {
     const Scenario& scenario = run.settings().scenario;
     const Replay replayed = replay(run, phone_, segment_);
     const Group& group = scenario.groups[scenario.group_of(phone_)];
-    if (dump_) dump_layers(scenario.video, replayed, *dump_);
+    const VideoStream& stream = scenario.video.streams[group.stream];
+    if (dump_) dump_layers(stream, replayed, *dump_);
     if (json_) {
       print_json(scenario, group, replayed);
     } else {
@@ -202,14 +206,16 @@ class ExplainCommand : public Command {
 
  private:
   void print_json(const Scenario& scenario, const Group& group, const Replay& replayed) const {
+    const VideoStream& stream = scenario.video.streams[group.stream];
     Json json{{"phone", phone_},
               {"segment", segment_},
               {"group", group.name},
               {"target_layer", group.target_layer},
               {"mean_loss", replayed.mean_loss}};
+    if (!stream.name.empty()) json["stream"] = stream.name;
     json.update(outcome_json(replayed.account.outcome));
     json["recorded"] = outcome_json(replayed.recorded);
-    json["layers"] = layers_json(replayed);
+    json["layers"] = layers_json(stream, replayed);
     json["lost_slots"] = ranges_json(replayed.lost_slots);
     json["shared_fade_slots"] = ranges_json(replayed.shared_fade_slots);
     json["events"] = events_json(replayed);
@@ -226,6 +232,7 @@ class ExplainCommand : public Command {
     fmt::print("Phone {} of {}, segment {}. Its target is {} {}, and its mean loss {}.\n\n", phone_,
                group.name, segment_, video.noun(), group.target_layer, percent(replayed.mean_loss));
     fmt::print("{}", cut_text(scenario, segment_));
+    if (video.streams.size() > 1) fmt::print("It watches {}.\n", video.streams[group.stream].name);
     if (timeline.span_slots() > timeline.slots()) {
       fmt::print(
           "The segment was on air from {:.3f} s to {:.3f} s, in turn with others, and due at "
@@ -253,10 +260,10 @@ class ExplainCommand : public Command {
                  describe(replayed.late_slots, "slot"));
     }
     print_strips(timeline, replayed);
-    print_layers(video, layers_json(replayed));
+    print_layers(video, layers_json(video.streams[group.stream], replayed));
     fmt::print("\nReplayed: {}.\nRecorded: {}.\n",
-               told(video, replayed.account.outcome, replayed.plan),
-               told(video, replayed.recorded, replayed.plan));
+               told(video, group, replayed.account.outcome, replayed.plan),
+               told(video, group, replayed.recorded, replayed.plan));
   }
 
   Path directory_;

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "cli/command.h"
+#include "cli/plan_output.h"
 #include "cli/progress_line.h"
 #include "cli/scenario_options.h"
 #include "cli/table.h"
@@ -37,12 +38,22 @@ std::string encoder_options(std::uint32_t whole, std::uint32_t container,
 
 void print_ladder(const Scenario& scenario, const LayerSizes& container) {
   const LayerSizes& sizes = scenario.video.sizes.front();
-  fmt::print("{}: a budget of {} carries up to\n\n  layer_kbps = [{}]\n\n", scenario.name,
-             counted(scenario.budget, "slot"), fmt::join(scenario.layer_kbps(), ", "));
-  std::vector<Row> rows{{scenario.video.renditions ? "Rendition" : "Layer",
+  const Video& video = scenario.video;
+  const std::vector<double> kbps = scenario.layer_kbps();
+  const auto naming = [&](const char* lead, std::size_t stream) {
+    return video.streams.size() > 1 ? lead + video.streams[stream].name : "";
+  };
+  fmt::print("{}: a budget of {} carries up to\n\n", scenario.name,
+             counted(scenario.budget, "slot"));
+  for (std::size_t stream = 0; stream < video.streams.size(); ++stream) {
+    fmt::print("  layer_kbps = [{}]{}\n", fmt::join(video.ladder(stream).part_of(kbps), ", "),
+               naming("  # ", stream));
+  }
+  fmt::print("\n");
+  std::vector<Row> rows{{video.has_only_renditions() ? "Rendition" : "Layer",
                          "Encoder, for its own bytes", "Bytes in a segment"}};
   for (std::size_t layer = 0; layer < sizes.size(); ++layer) {
-    rows.push_back({std::to_string(layer + 1),
+    rows.push_back({layer_label(video, layer),
                     encoder_options(sizes[layer], container[layer], scenario.segment_ms),
                     with_commas(sizes[layer])});
   }
@@ -60,7 +71,7 @@ void print_ladder(const Scenario& scenario, const LayerSizes& container) {
   for (std::size_t layer = 0; layer < sizes.size(); ++layer) {
     if (problem.is_promised(layer)) continue;
     fmt::print("Nobody is promised {} {}, so these bitrates leave no slots for it.\n",
-               scenario.video.noun(), layer + 1);
+               video.noun(), layer_label(video, layer));
   }
 }
 
@@ -77,9 +88,11 @@ class LadderCommand : public Command {
     const Scenario given = scenario_.load();
     Scenario scenario = at_mean_sizes(given);
     LayerSizes& sizes = scenario.video.sizes.front();
-    const std::uint32_t promised =
-        std::ranges::max(scenario.groups, {}, &Group::target_layer).target_layer;
-    if (std::count(sizes.begin(), sizes.begin() + promised, 0U) == promised)
+    const auto wants_bytes = [&](const Group& group) {
+      return std::ranges::any_of(scenario.ladder_of(group).needed_for(group.target_layer, sizes),
+                                 std::identity());
+    };
+    if (std::ranges::none_of(scenario.groups, wants_bytes))
       throw BadInput("no group is promised any bytes, so nothing limits them; set a target_layer");
 
     const std::optional<LayerSizes> highest = highest_ladder(scenario);

@@ -78,6 +78,25 @@ std::vector<std::uint8_t> schedule_over_span(const Timeline& timeline,
   return schedule;
 }
 
+void add_sharing(const PlanReport& report, const Sharing& sharing, Json& json) {
+  const Video& video = report.scenario.video;
+  const std::vector<double> kbps = report.scenario.layer_kbps();
+  for (std::size_t stream = 0; stream < video.streams.size(); ++stream) {
+    json["streams"].push_back(
+        {{"name", video.streams[stream].name},
+         {"layer_kbps", video.ladder(stream).part_of(kbps)},
+         {"renditions", video.streams[stream].renditions},
+         {"air_share", sharing.streams[stream].share},
+         {"min_budget_alone", or_null(sharing.streams[stream].min_budget_alone)}});
+  }
+  json["separate_budgets"] = or_null(sharing.separate_budgets());
+  json["sharing_saves"] = or_null(sharing.saved_by(report.assessment.min_budget));
+  for (std::size_t layer = 0; layer < video.layers(); ++layer)
+    json["layers"][layer]["stream"] = video.streams[video.stream_of(layer)].name;
+  for (std::size_t index = 0; const Group& group : report.scenario.groups)
+    json["groups"][index++]["stream"] = video.streams[group.stream].name;
+}
+
 Json alternatives_json(const Alternatives& alternatives) {
   return {{"video_share", or_null(alternatives.video_share)},
           {"limiting_target", or_null(alternatives.limiting_target)},
@@ -101,7 +120,7 @@ void print_plan_json(const PlanReport& report) {
             {"protect", scenario.protect == Protect::kGroup ? "group" : "worst-phone"},
             {"air_share", scenario.timing().air_share()},
             {"layer_kbps", scenario.layer_kbps()},
-            {"renditions", scenario.video.renditions},
+            {"renditions", scenario.video.has_only_renditions()},
             {"min_budget", or_null(assessment.min_budget)},
             {"min_budget_kbps", or_null(assessment.min_budget_kbps)},
             {"min_budget_at_promise", or_null(assessment.min_budget_at_promise)},
@@ -124,6 +143,7 @@ void print_plan_json(const PlanReport& report) {
   }
   json["cap"] = report.cap ? Json(cap_document(*report.cap)) : Json();
   json["trimmed"] = trimmed_json(scenario);
+  if (report.sharing) add_sharing(report, *report.sharing, json);
   if (report.cheaper) {
     json["cheaper_decoding"] = {{"budget", report.cheaper->budget},
                                 {"times_faster", report.cheaper->times_faster}};
@@ -147,7 +167,7 @@ void print_plan_json(const PlanReport& report) {
   json.update(carrier_json(scenario, assessment.min_budget));
   if (!report.comparison.empty()) json["compare"] = rivals_json(scenario, report.comparison);
   for (const Comparison& row : report.comparison) {
-    if (row.name == (scenario.video.renditions ? "layered" : "simulcast"))
+    if (row.name == (scenario.video.has_only_renditions() ? "layered" : "simulcast"))
       json["simulcast_wins_at_overhead"] = or_null(row.wins_at_overhead);
   }
   json["schedule"] = schedule_over_span(scenario.timeline(), report.shown.allocation);

@@ -41,6 +41,7 @@ bool print_plan(const Planner& planner, const ScenarioRequest& request,
       [&] { report.video_headroom = video_headroom(planner); },
       [&] { report.seat_shares = seat_shares(planner); }, [&] { report.peaks = peaks_of(planner); },
       [&] { report.single_mode = best_single_mode(planner); },
+      [&] { report.sharing = sharing_of(planner); },
       [&] { report.cheaper = cheaper_decoding(planner, assessment); });
   report.shown = options.segment ? view_of(planner, *options.segment) : assessment.limiting;
   if (const auto note = shedding_note(report.scenario, report.peaks.shed);
@@ -48,6 +49,12 @@ bool print_plan(const Planner& planner, const ScenarioRequest& request,
     print_notes({*note});
   options.json ? print_plan_json(report) : print_plan_text(report);
   return report.refused();
+}
+
+std::string layer_label(const Video& video, std::size_t index) {
+  const VideoStream& stream = video.streams[video.stream_of(index)];
+  return (video.streams.size() > 1 ? stream.name + " " : "") +
+         std::to_string(index - stream.first + 1);
 }
 
 }  // namespace layercast::inline cli

@@ -14,6 +14,7 @@
 #include "core/planner/report/comparison.h"
 #include "core/planner/report/headroom.h"
 #include "core/planner/report/peaks.h"
+#include "core/planner/report/sharing.h"
 
 namespace layercast::inline cli {
 
@@ -38,6 +39,7 @@ struct PlanReport {
   SegmentView shown;
   Peaks peaks;
   std::optional<Cap> cap;
+  std::optional<Sharing> sharing;
   // These three are on the channels that the phones see.
   std::optional<double> video_headroom;
   std::vector<Headroom> headrooms;
@@ -55,6 +57,9 @@ void print_plan_text(const PlanReport& report);
 // What the largest segments need, and which targets they shed.
 void print_peaks(const PlanReport& report);
 void print_plan_json(const PlanReport& report);
+
+// By its index in the plan: "2", or "goal-cam 2" among several streams.
+std::string layer_label(const Video& video, std::size_t index);
 
 // Whether the budget is enough, and which one would be.
 std::string budget_text(const PlanReport& report);

@@ -84,9 +84,8 @@ std::string obstacle_text(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
   const Assessment& assessment = report.assessment;
   for (const Group& group : scenario.groups) {
-    const auto wanted = std::span(assessment.limiting.allocation.layers)
-                            .first(group.target_layer)
-                            .subspan(scenario.video.first_needed_for(group.target_layer));
+    const auto wanted = scenario.ladder_of(group).needed_for(group.target_layer,
+                                                             assessment.limiting.allocation.layers);
     const double spoiled = any_of(group.loss.corrupt, source_packets_in(wanted));
     if (spoiled < 1 - scenario.plan_for || spoiled == 0) continue;
     return fmt::format("Corrupted packets alone spoil {} of the segments of {}.\n",
@@ -143,8 +142,8 @@ std::vector<std::string> remedies(const PlanReport& report, const Alternatives& 
   if (larger.mhz) lines.push_back(fmt::format("carrier.mhz = {}{}", *larger.mhz, all_slots));
   if (alternatives.capped) {
     lines.push_back(
-        fmt::format("video.capped = true, which cuts the peaks and keeps at least {} of the bytes",
-                    exact_percent(scenario.video.keep_bytes)));
+        fmt::format("{}.capped = true, which cuts the peaks and keeps at least {} of the bytes",
+                    scenario.video.key(), exact_percent(scenario.video.keep_bytes)));
   }
   if (alternatives.shed_peaks) {
     lines.emplace_back(
@@ -181,13 +180,42 @@ std::vector<std::string> remedies(const PlanReport& report, const Alternatives& 
   return lines;
 }
 
+std::string rates_text(std::span<const double> kbps) {
+  std::vector<std::string> rates;
+  for (const double rate : kbps) rates.push_back(rounded(rate));
+  return fmt::format("{}", fmt::join(rates, " / "));
+}
+
+void print_sharing(const PlanReport& report, const Sharing& sharing) {
+  const Scenario& scenario = report.scenario;
+  const std::vector<double> kbps = scenario.layer_kbps();
+  std::vector<Row> rows{{"Stream", "kbit/s", "Of the phones", "Of the air", "Slots by itself"}};
+  for (const StreamAir& air : sharing.streams) {
+    const std::size_t stream = rows.size() - 1;
+    rows.push_back({scenario.video.streams[stream].name,
+                    rates_text(scenario.video.ladder(stream).part_of(kbps)),
+                    share_text(scenario.audience_of(stream)), share_text(air.share),
+                    air.min_budget_alone ? with_commas(*air.min_budget_alone) : "none"});
+  }
+  print_table(rows, 2);
+  if (const std::optional<double> saved = sharing.saved_by(report.assessment.min_budget)) {
+    fmt::print("Separate budgets would take {}. Sharing one {} {}.\n",
+               slots_text(sharing.separate_budgets()), *saved < 0 ? "costs" : "saves",
+               share_text(std::abs(*saved)));
+  }
+  fmt::print("\n");
+}
+
 // The video, and how it goes on air.
 void print_broadcast(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
-  std::vector<std::string> rates;
-  for (const double kbps : scenario.layer_kbps()) rates.push_back(rounded(kbps));
-  fmt::print("Video: {} kbit/s, {}.\n", fmt::join(rates, " / "),
-             scenario.video.renditions ? "as renditions" : "each layer with those below it");
+  if (report.sharing) {
+    print_sharing(report, *report.sharing);
+  } else {
+    fmt::print(
+        "Video: {} kbit/s, {}.\n", rates_text(scenario.layer_kbps()),
+        scenario.video.has_only_renditions() ? "as renditions" : "each layer with those below it");
+  }
   fmt::print(
       "spread_ms = {}: {}\n", scenario.spread().ms,
       scenario.spread().ms == 0
@@ -220,11 +248,12 @@ void print_layers(const PlanReport& report) {
   }
   const std::vector<Mode>& modes = report.scenario.modes;
   std::vector<Row> rows{{"Layer", "Source packets", "Packets", "FEC overhead"}};
-  if (report.scenario.video.renditions) rows.back().front() = "Rendition";
+  if (report.scenario.video.has_only_renditions()) rows.back().front() = "Rendition";
   if (!modes.empty()) rows.back().insert(rows.back().begin() + 1, "Mode");
   if (!report.seat_shares.empty()) rows.back().emplace_back("Seats");
   for (const LayerAllocation& layer : shown.allocation.layers) {
-    rows.push_back({std::to_string(rows.size()), with_commas(layer.source_packets),
+    rows.push_back({layer_label(report.scenario.video, rows.size() - 1),
+                    with_commas(layer.source_packets),
                     layer.packets == 0 ? "not sent" : with_commas(layer.packets),
                     share_text(fec_overhead(layer))});
     if (!modes.empty()) rows.back().insert(rows.back().begin() + 1, modes[layer.mode].name);
@@ -369,13 +398,14 @@ void print_comparison(const PlanReport& report) {
     if (!row.wins_at_overhead) continue;
     fmt::print(
         "{} no more slots than the layers from a layering_overhead of {:.2f}. It is now {}.\n",
-        report.scenario.video.renditions ? "The renditions need" : "Simulcast needs",
+        report.scenario.video.has_only_renditions() ? "The renditions need" : "Simulcast needs",
         *row.wins_at_overhead, report.scenario.video.layering_overhead);
   }
-  if (report.scenario.video.layering_overhead == 0 && report.scenario.video.layers() > 1) {
+  if (report.scenario.video.layering_overhead == 0 && report.scenario.video.most_layers() > 1) {
     fmt::print(
         "These rows take layering to cost no bitrate, which flatters it. Set "
-        "video.layering_overhead to your encoder's.\n");
+        "{}.layering_overhead to your encoder's.\n",
+        report.scenario.video.key());
   }
 }
 

@@ -30,7 +30,7 @@ class WatchCommand : public Command {
     }
     const Video& video = stored.settings().scenario.video;
     std::vector<Row> rows{{"On screen", "Segments"}};
-    for (std::uint32_t layer = 0; layer <= video.layers(); ++layer) {
+    for (std::uint32_t layer = 0; layer <= video.most_layers(); ++layer) {
       rows.push_back({layer == 0 ? "nothing" : fmt::format("{} {}", video.noun(), layer),
                       with_commas(std::ranges::count(layers, layer))});
     }

@@ -132,10 +132,13 @@ ImportedVideo import_video(const std::vector<Path>& inputs, std::uint32_t segmen
 
 LayerSizes container_bytes(const Video& video) {
   LayerSizes bytes(video.layers());
-  for (std::uint32_t layer = 0; layer < bytes.size() && !video.files.empty(); ++layer) {
-    const Path file = layer_file(video, 0, layer);
+  for (std::uint32_t layer = 0; layer < bytes.size(); ++layer) {
+    const VideoStream& stream = video.streams[video.stream_of(layer)];
+    if (stream.files.empty()) continue;
+    const std::uint32_t own = layer - stream.first;
+    const Path file = layer_file(stream, 0, own);
     for (const std::string_view suffix : {kMatroska, kMp4}) {
-      if (!file.string().ends_with(piece_in("files", 0, layer + 1, suffix).string())) continue;
+      if (!file.string().ends_with(piece_in("files", 0, own + 1, suffix).string())) continue;
       const std::uint64_t whole = video.sizes.front()[layer];
       bytes[layer] = whole - std::min(probe_video(file).bytes, whole);
     }

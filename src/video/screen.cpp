@@ -35,12 +35,13 @@ class WorkFolder {
 // Segments differ in size, and may in codec and frame rate, so each is encoded alone.
 class ScreenRecorder {
  public:
-  ScreenRecorder(const Scenario& scenario, const Path& file)
+  ScreenRecorder(const Scenario& scenario, std::size_t stream, const Path& file)
       : folder_(file),
-        is_raw_(has_av1_layers(scenario.video)),
+        is_raw_(has_av1_layers(scenario.video.streams[stream])),
         input_(folder_.file(is_raw_ ? "segment.obu" : "segment")),
         segment_ms_(scenario.segment_ms) {
-    const std::vector<Bytes> layers = read_layers(scenario, 0);
+    const std::vector<Bytes> all = read_layers(scenario, 0);
+    const std::span layers = scenario.video.ladder(stream).part_of(all);
     write_file(input_, as_text(is_raw_ ? join_av1_layers(layers) : layers.back()));
     VideoTrack best = probe_video(input_);
     if (best.degrees % 180 != 0) std::swap(best.width, best.height);
@@ -110,12 +111,12 @@ std::uint32_t layer_on_screen(const Replay& replayed) {
 
 }  // namespace
 
-bool has_av1_layers(const Video& video) {
-  return !video.renditions && video.files.ends_with(kAv1LayerSuffix);
+bool has_av1_layers(const VideoStream& stream) {
+  return !stream.renditions && stream.files.ends_with(kAv1LayerSuffix);
 }
 
-Bytes playable_bytes(const Video& video, const PhoneAccount& account, std::size_t layer) {
-  if (!has_av1_layers(video)) return account.layers[layer - 1].bytes;
+Bytes playable_bytes(const VideoStream& stream, const PhoneAccount& account, std::size_t layer) {
+  if (!has_av1_layers(stream)) return account.layers[layer - 1].bytes;
   std::vector<Bytes> layers(layer);
   for (std::size_t index = 0; index < layer; ++index) layers[index] = account.layers[index].bytes;
   return join_av1_layers(layers);
@@ -125,13 +126,16 @@ std::vector<std::uint32_t> record_screen(const RunDirectory& run, std::uint32_t 
                                          const Path& file, const Progress& progress) {
   constexpr std::string_view kTask = "encoding";
   const Scenario& scenario = run.settings().scenario;
-  const Video& video = scenario.video;
-  if (video.files.empty() || !(video.layers() == 1 || video.renditions || has_av1_layers(video))) {
+  // replay() refuses a phone that is not there.
+  const Group& group = scenario.groups[scenario.group_of(std::min(phone, scenario.phones() - 1))];
+  const VideoStream& stream = scenario.video.streams[group.stream];
+  if (stream.files.empty() ||
+      !(scenario.ladder_of(group).layers() == 1 || stream.renditions || has_av1_layers(stream))) {
     throw BadInput("this run's video cannot be played; `layercast import` makes one that can");
   }
   if (!file.has_extension()) throw BadInput("--out needs a name such as seat.mp4");
   if (std::filesystem::exists(file)) throw BadInput(file.string() + " exists already");
-  ScreenRecorder recorder(scenario, file);
+  ScreenRecorder recorder(scenario, group.stream, file);
   std::vector<std::uint32_t> layers(scenario.segments);
   for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
     progress(kTask, segment, scenario.segments);
@@ -140,7 +144,7 @@ std::vector<std::uint32_t> record_screen(const RunDirectory& run, std::uint32_t 
     if (layers[segment] == 0) {
       recorder.add_black();
     } else {
-      recorder.add(playable_bytes(video, replayed.account, layers[segment]),
+      recorder.add(playable_bytes(stream, replayed.account, layers[segment]),
                    segment + 1 == scenario.segments);
     }
   }

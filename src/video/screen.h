@@ -10,10 +10,10 @@
 
 namespace layercast::inline real_video {
 
-bool has_av1_layers(const Video& video);
+bool has_av1_layers(const VideoStream& stream);
 
 // The stream to play at a layer that the phone verified, counted from 1.
-Bytes playable_bytes(const Video& video, const PhoneAccount& account, std::size_t layer);
+Bytes playable_bytes(const VideoStream& stream, const PhoneAccount& account, std::size_t layer);
 
 // Encodes the whole run as H.264, at the top layer's size, from the bytes that the phone decodes in
 // a replay. A segment in which it had nothing in time is black. Returns each segment's layer.

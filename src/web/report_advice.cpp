@@ -17,7 +17,8 @@ std::vector<std::string> settings_from(const Scenario& was, const AdvisedRun& ad
   };
   const Coding& coding = advised.coding;
   if (advised.budget != was.budget) set("budget", advised.budget);
-  if (advised.video.capped != was.video.capped) set("video.capped", advised.video.capped);
+  if (advised.video.capped != was.video.capped)
+    set(was.video.key() + ".capped", advised.video.capped);
   if (coding.packets != was.coding.packets) {
     set("coding.packets", coding.packets.empty() ? Json() : Json(coding.packets));
   }

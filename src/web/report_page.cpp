@@ -106,7 +106,7 @@ Json ReportData::of(const Verdict& verdict) {
   data["segments_judged"] = verdict.totals.segments;
   data["segment_ms"] = scenario.segment_ms;
   data["deadline_ms"] = scenario.deadline_ms;
-  data["layers"] = scenario.video.layers();
+  data["layers"] = scenario.video.most_layers();
   data["seed"] = std::to_string(scenario.seed);
   data["video_kbps"] = video_kbps(scenario);
   data["budget"] = scenario.budget;

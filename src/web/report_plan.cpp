@@ -97,6 +97,11 @@ Json plan_json(const Scenario& scenario, const Plan& plan) {
   Json layers = Json::array();
   for (const LayerAllocation& layer : plan.allocation.layers) {
     layers.push_back(layer_json(scenario, layer, plan.contents[layers.size()].bytes));
+    if (scenario.video.streams.size() == 1) continue;
+    const VideoStream& stream = scenario.video.streams[scenario.video.stream_of(layers.size() - 1)];
+    layers.back()["stream"] = {{"name", stream.name},
+                               {"layer", layers.size() - stream.first},
+                               {"renditions", stream.renditions}};
   }
   const Timeline timeline = scenario.timeline();
   const BlockSpan block(timeline, plan.allocation);

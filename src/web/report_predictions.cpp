@@ -31,8 +31,8 @@ Json curve_json(const Scenario& scenario, const Group& group, const Plan& plan) 
   for (int point = 0; point < kCurvePoints; ++point) losses[point] = point * kCurveStep;
   const LayerSizes sizes = layer_sizes(scenario, plan.segment);
   Json curve = Json::array();
-  for (const auto& [loss, reach] : quality_by_loss(scenario, group.loss, plan.allocation, losses)) {
-    curve.push_back({{"mean_loss", loss}, {"mean_kbps", reach.mean_kbps(scenario, sizes)}});
+  for (const auto& [loss, reach] : quality_by_loss(scenario, group, plan.allocation, losses)) {
+    curve.push_back({{"mean_loss", loss}, {"mean_kbps", reach.mean_kbps(scenario, group, sizes)}});
   }
   return curve;
 }
@@ -48,8 +48,8 @@ Json sinr_curve_json(const Scenario& scenario, const Group& group, const SeatMap
   for (int step = 0; step <= kSteps; ++step) {
     const double sinr_db =
         std::lerp(seats.at(1) - kBeyondDb, seats.at(0) + kBeyondDb, 1.0 * step / kSteps);
-    const Reach reach = quality_at_sinr(scenario, group.loss, plan.allocation, sinr_db);
-    curve.push_back({{"sinr_db", sinr_db}, {"mean_kbps", reach.mean_kbps(scenario, sizes)}});
+    const Reach reach = quality_at_sinr(scenario, group, plan.allocation, sinr_db);
+    curve.push_back({{"sinr_db", sinr_db}, {"mean_kbps", reach.mean_kbps(scenario, group, sizes)}});
   }
   return curve;
 }
@@ -114,7 +114,7 @@ std::optional<RunPredictions> predict_run(const RunSettings& settings) {
 
 std::vector<Json> predictions_json(const Scenario& scenario, const Plan& plan) {
   // Where sizes vary, one segment's bitrate says nothing of the mean that was measured.
-  const bool has_curves = scenario.video.sizes.size() == 1 && scenario.video.variation == 0 &&
+  const bool has_curves = scenario.video.sizes.size() == 1 && !scenario.video.varies() &&
                           scenario.groups.size() <= kMaxCurves;
   const std::vector<Headroom> headrooms = headroom(scenario, plan.allocation);
   std::vector<Json> groups(scenario.groups.size());

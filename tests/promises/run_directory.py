@@ -28,6 +28,7 @@ class Group:
     phones: slice
     target_layer: int
     coverage: float
+    layers_before: int  # Those of the plan that come before its stream.
 
 
 class Settings:
@@ -50,15 +51,22 @@ class Settings:
         self.promise: float = scenario["promise"]
         self.plan_ahead: int = scenario["plan_ahead"]
         self.corrupts = any(group.get("corrupt") for group in scenario["group"])
-        self._files = scenario["video"].get("files")
+        self._files = scenario.get("video", {}).get("files")
+        layers = 0
+        before: dict[str | None, int] = {None: 0}
+        for stream in scenario.get("stream", []):
+            before[stream["name"]] = layers
+            layers += len(stream["sizes"][0])
         self.phones = 0
         self.groups: list[Group] = []
         for group in scenario["group"]:
             phones = slice(self.phones, self.phones + group["phones"])
-            self.groups.append(
-                Group(group["name"], phones, group["target_layer"], group["coverage"])
-            )
+            row = group["name"], phones, group["target_layer"], group["coverage"]
+            self.groups.append(Group(*row, before[group.get("watches")]))
             self.phones = phones.stop
+
+    def home_of(self, phone: int) -> Group:
+        return next(group for group in self.groups if phone < group.phones.stop)
 
     def opening_s(self, segment: int) -> float:
         """The run time from which receivers may have the segment's block."""

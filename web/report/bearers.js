@@ -28,7 +28,7 @@ function bearerParts({ carrier, peaks, plan, renditions }) {
   return [
     table([noun, term("mode", "Mode"), "FEC overhead", ...(seats.length > 0 ? ["Seats"] : [])],
       plan.layers.map((layer, index) => [
-        keyed(`${noun}\u00a0${index + 1}`, layerColour(index + 1, plan.layers.length)),
+        layerCell(plan, index),
         layer.mode === null || layer.packets === 0 ? NOTHING : named(layer.mode),
         layer.fec_overhead === null ? "not sent" : roundedPercent(layer.fec_overhead),
         ...(seats.length > 0 ? [percent(seats[index], 1)] : []),

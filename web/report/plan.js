@@ -16,10 +16,28 @@ function isSent({ packets, source_packets }) {
 }
 
 /**
+ * What the page calls the plan's layer of this index, and its colour.
+ * @param {SegmentPlan} plan @param {number} index
+ */
+function layerKey({ layers }, index) {
+  const { stream } = layers[index];
+  const number = stream?.layer ?? index + 1;
+  const most = Math.max(...layers.map((layer, at) => layer.stream?.layer ?? at + 1));
+  return { name: stream?.name ?? inRunTerms("Layer"), number, fill: layerColour(number, most) };
+}
+
+/** @param {SegmentPlan} plan @param {number} index */
+function layerCell(plan, index) {
+  const { name, number, fill } = layerKey(plan, index);
+  return keyed(`${name}\u00a0${number}`, fill);
+}
+
+/**
  * @param {SegmentPlan} plan
  * @param {boolean} renditions
  */
-function layerTable({ layers, budget }, renditions) {
+function layerTable(plan, renditions) {
+  const { layers, budget } = plan;
   const noun = inRunTerms("Layer");
   const modes = layers.some(({ mode }) => mode !== null);
   let below = 0;
@@ -28,12 +46,13 @@ function layerTable({ layers, budget }, renditions) {
       renditions ? "Video" : "Video up to here", "Source packets", "Packets sent", "Of the budget"],
     layers.map((layer, index) => {
       const sentAs = layer.packets > 0 ? codeName(layer) : "empty";
+      if (layer.stream?.layer === 1) below = 0;
       return [
-        keyed(`${noun}\u00a0${index + 1}`, layerColour(index + 1, layers.length)),
+        layerCell(plan, index),
         ...(modes ? [layer.packets > 0
           ? named(`${layer.mode}, ${counted(layer.packet_bytes, "byte")}`) : ""] : []),
         isSent(layer) ? sentAs : element("span.warning", "not sent"),
-        kbps(renditions ? layer.kbps : (below += layer.kbps)),
+        kbps((layer.stream?.renditions ?? renditions) ? layer.kbps : (below += layer.kbps)),
         commas(layer.source_packets),
         commas(layer.packets),
         percent(layer.packets / budget),

@@ -44,7 +44,8 @@ function promiseCard(report) {
   const row = (/** @type {Content[]} */ ...cells) =>
     element("div.share", ...cells.map((cell) => element("div", cell)));
   return card("Each group against its promise",
-    [`The video has ${report.layers} `, term(rung, report.layers > 1 ? `${rung}s` : rung),
+    [`${report.plan?.layers[0].stream ? "Each stream has up to" : "The video has"} ` +
+      `${report.layers} `, term(rung, report.layers > 1 ? `${rung}s` : rung),
       report.layers > 1 && !report.renditions
         ? ", each of which makes the picture better, and " : " and ",
       "is cut into ", term("segment", "segments"), ` of ${duration(secondsAt(report, 1))}. Each `,

@@ -9,13 +9,12 @@ const SLOT_WIDTH = 18;
  * What a slot can hold, in the order of a Schedule's counts.
  * @param {SegmentPlan} plan
  */
-function slotKinds({ layers }) {
+function slotKinds(plan) {
   return [
-    ...layers.map((_, index) => ({
-      label: inRunTerms(`Layer ${index + 1}`),
-      sign: `${index + 1}`,
-      fill: layerColour(index + 1, layers.length),
-    })),
+    ...plan.layers.map((_, index) => {
+      const { name, number, fill } = layerKey(plan, index);
+      return { label: `${name} ${number}`, sign: `${number}`, fill };
+    }),
     { label: "Idle", sign: "", fill: "var(--heat-0)" },
     { label: "Earlier segments", sign: "", fill: "var(--grey)" },
     { label: "Later segments", sign: "", fill: "var(--faint)" },

@@ -113,6 +113,8 @@ interface Peaks extends Spectrum {
 }
 
 interface LayerPlan {
+  // Only among several. `layer` counts within it, from 1.
+  stream?: { name: string; layer: number; renditions: boolean };
   source_packets: number;
   packets: number;
   fec_overhead: number | null;

@@ -66,7 +66,8 @@ void Player::play_cohort(Pass& pass) {
 
   if (ring_.lapped(segment)) return;
   for (std::uint32_t i = 0; i < size; ++i) {
-    PhoneResult result = by_layer[outcomes[i].layer];
+    const Ladder ladder = scenario_.ladder_of(scenario_.groups[scenario_.group_of(numbers_[i])]);
+    PhoneResult result = by_layer[ladder.in_plan(outcomes[i].layer)];
     result.outcome = outcomes[i];
     table_.set_result(segment, places_[i], result);
   }

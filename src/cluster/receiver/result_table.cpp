@@ -63,9 +63,11 @@ ResultTable::ResultTable(ByteSpan memory, const RunSettings& settings)
              memory.size() / sizeof(std::uint64_t)),
       rows_(rows_for(settings.scenario)),
       columns_(columns_for(settings)),
-      layers_(settings.scenario.video.layers()),
+      layers_(settings.scenario.video.most_layers()),
       decode_unit_(unit_for(settings.scenario.times().time_allowed())),
-      latency_unit_(unit_for(settings.scenario.times().margin())) {}
+      latency_unit_(unit_for(settings.scenario.times().margin())) {
+  for (const Ladder& ladder : settings.scenario.video.ladders()) is_a_top_.set(ladder.layers());
+}
 
 // Each word stands alone and publishes no other memory, so relaxed order serves throughout.
 
@@ -101,7 +103,7 @@ std::optional<PhoneResult> ResultTable::result(std::uint32_t segment, std::uint3
   const Outcome outcome{static_cast<std::uint8_t>(kLayer.get(entry)),
                         static_cast<Cause>(kCause.get(entry))};
   if (outcome.layer > layers_ || outcome.cause > Cause::kFeed ||
-      (outcome.layer == layers_) != (outcome.cause == Cause::kNone)) {
+      (outcome.cause == Cause::kNone ? !is_a_top_[outcome.layer] : outcome.layer == layers_)) {
     return PhoneResult{{.cause = Cause::kFailed}};
   }
   return PhoneResult{outcome, kDecodeTime.get(entry) * decode_unit_,

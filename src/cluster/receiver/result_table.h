@@ -12,6 +12,7 @@
 #include <cstdint>
 #include <optional>
 
+#include <bitset>
 #include "core/base/bytes.h"
 #include "core/phone/outcome.h"
 #include "core/scenario/run_settings.h"
@@ -60,6 +61,7 @@ class ResultTable {
   std::uint32_t rows_;
   std::size_t columns_;
   std::uint32_t layers_;
+  std::bitset<kMaxLayers + 1> is_a_top_;  // Of some stream.
   Duration decode_unit_;
   Duration latency_unit_;
 };

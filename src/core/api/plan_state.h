@@ -12,7 +12,9 @@ struct BroadcastPlan::State {
 
   // No header tells a decoder that a layer needs none below it.
   static const Scenario& layered(const LoadedScenario& loaded) {
-    if (loaded.scenario.video.renditions) throw BadInput("the library cannot send renditions");
+    const Video& video = loaded.scenario.video;
+    if (video.streams.size() > 1) throw BadInput("the library cannot send several streams");
+    if (video.has_only_renditions()) throw BadInput("the library cannot send renditions");
     return loaded.scenario;
   }
 

@@ -96,7 +96,7 @@ void CrowdChannel::add_shared_fades(const Source& source, std::size_t group, Slo
                     words);
     });
   };
-  add_chain(source.model->group_fades, group);
+  add_chain(source.model->group_fades, scenario_.place_of(group));
   add_chain(source.model->cell_fades, kWholeCell);
 }
 

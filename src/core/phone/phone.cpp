@@ -59,7 +59,7 @@ Outcome Phones::play(std::uint32_t phone, const InTime& in_time) {
 
 std::span<const Outcome> Phones::play(std::span<const std::uint32_t> phones,
                                       const InTime& in_time) {
-  return climb(draw_receptions(phones), in_time, nullptr);
+  return climb(phones, draw_receptions(phones), in_time, nullptr);
 }
 
 std::uint32_t Phones::batch_size(std::uint32_t crowd) {
@@ -77,12 +77,12 @@ void Phones::play_all(Range phones, std::span<Outcome> outcomes) {
 }
 
 PhoneAccount Phones::explain(std::uint32_t phone) {
-  return explain(draw_receptions({&phone, 1}).front());
+  return explain(draw_receptions({&phone, 1}).front(), phone);
 }
 
-PhoneAccount Phones::explain(const Reception& reception) {
+PhoneAccount Phones::explain(const Reception& reception, std::uint32_t phone) {
   PhoneAccount account;
-  account.outcome = climb({&reception, 1}, {}, &account.layers).front();
+  account.outcome = climb({&phone, 1}, {&reception, 1}, {}, &account.layers).front();
   return account;
 }
 
@@ -92,17 +92,27 @@ std::span<const Reception> Phones::draw_receptions(std::span<const std::uint32_t
   return {receptions_.data(), phones.size()};
 }
 
-std::span<const Outcome> Phones::climb(std::span<const Reception> receptions, const InTime& in_time,
+std::span<const Outcome> Phones::climb(std::span<const std::uint32_t> phones,
+                                       std::span<const Reception> receptions, const InTime& in_time,
                                        std::vector<LayerAccount>* accounts) {
   const std::span<Handset> handsets = switch_on(receptions);
-  climbing_.clear();
-  for (Handset& handset : handsets) climbing_.push_back(&handset);
-  drop_stopped();
-  if (scenario_.video.renditions) {
-    descend(in_time, accounts);
-  } else {
-    for (std::uint32_t layer = 1; layer <= index_.layering().layers && !climbing_.empty(); ++layer)
-      climb_to(layer, in_time, accounts != nullptr ? &accounts->emplace_back() : nullptr);
+  const std::size_t streams = scenario_.video.streams.size();
+  for (std::size_t turn = 0; turn < streams; ++turn) {
+    // Where time runs out, no stream is always the last.
+    const std::size_t stream = (air_.segment + turn) % streams;
+    climbing_.clear();
+    for (std::size_t i = 0; i < handsets.size(); ++i) {
+      if (streams == 1 || scenario_.groups[scenario_.group_of(phones[i])].stream == stream)
+        climbing_.push_back(&handsets[i]);
+    }
+    drop_stopped();
+    const Ladder ladder = scenario_.video.ladder(stream, index_.layering().layers);
+    if (ladder.renditions) {
+      descend(ladder, in_time, accounts);
+      continue;
+    }
+    for (std::uint32_t layer = 1; layer <= ladder.layers() && !climbing_.empty(); ++layer)
+      climb_to(ladder, layer, in_time, accounts != nullptr ? &accounts->emplace_back() : nullptr);
   }
   outcomes_.clear();
   for (const Handset& handset : handsets) {
@@ -127,18 +137,20 @@ std::span<Phones::Handset> Phones::switch_on(std::span<const Reception> receptio
   return {handsets_.data(), receptions.size()};
 }
 
-void Phones::descend(const InTime& in_time, std::vector<LayerAccount>* accounts) {
-  const std::uint32_t top = index_.layering().layers;
+void Phones::descend(const Ladder& ladder, const InTime& in_time,
+                     std::vector<LayerAccount>* accounts) {
+  const std::uint32_t top = ladder.layers();
   if (accounts != nullptr && !climbing_.empty()) accounts->resize(top);
   seeking_ = climbing_;
   for (Handset* handset : seeking_) handset->gravest = Cause::kNone;
   for (std::uint32_t layer = top; layer > 0 && !seeking_.empty(); --layer) {
     // An empty layer counts as reached, but an empty rendition would be no picture.
-    const Cause at_first = index_.layering().is_empty(layer) ? Cause::kLoss : Cause::kNone;
+    const Cause at_first =
+        index_.layering().is_empty(ladder.in_plan(layer)) ? Cause::kLoss : Cause::kNone;
     for (Handset* handset : seeking_) handset->outcome.cause = at_first;
     climbing_ = seeking_;
     drop_stopped();
-    climb_to(layer, in_time, accounts != nullptr ? &(*accounts)[layer - 1] : nullptr);
+    climb_to(ladder, layer, in_time, accounts != nullptr ? &(*accounts)[layer - 1] : nullptr);
     for (Handset* handset : seeking_) {
       handset->gravest = std::max(handset->gravest, handset->outcome.cause);
       handset->outcome.cause = handset->gravest;
@@ -149,17 +161,19 @@ void Phones::descend(const InTime& in_time, std::vector<LayerAccount>* accounts)
   }
 }
 
-void Phones::climb_to(std::uint32_t layer, const InTime& in_time, LayerAccount* account) {
-  if (!index_.layering().is_empty(layer)) {
+void Phones::climb_to(const Ladder& ladder, std::uint32_t layer, const InTime& in_time,
+                      LayerAccount* account) {
+  const std::uint32_t in_plan = ladder.in_plan(layer);
+  if (!index_.layering().is_empty(in_plan)) {
     running_.clear();
-    if (scratch_ == Scratch::kLean) lean_rows_ = index_.layer(layer).rows;
+    if (scratch_ == Scratch::kLean) lean_rows_ = index_.layer(in_plan).rows;
     for (Handset* handset : climbing_) {
-      handset->outcome.cause = receive(*handset, index_.layer(layer), account);
+      handset->outcome.cause = receive(*handset, index_.layer(in_plan), account);
     }
-    if (!running_.empty()) run_batch(index_.layer(layer));
+    if (!running_.empty()) run_batch(index_.layer(in_plan));
     drop_stopped();
   }
-  if (!climbing_.empty() && in_time && !in_time(layer)) {
+  if (!climbing_.empty() && in_time && !in_time(in_plan)) {
     for (Handset* handset : climbing_) handset->outcome.cause = Cause::kMissed;
     drop_stopped();
   }

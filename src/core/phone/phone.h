@@ -36,8 +36,8 @@ struct LayerAccount {
 
 struct PhoneAccount {
   Outcome outcome;
-  // From the base up to the layer at which the phone stopped. With renditions there is one for
-  // each, and those below the one that it plays are blank.
+  // From its stream's base up to the layer at which the phone stopped. With renditions there is one
+  // for each, and those below the one that it plays are blank.
   std::vector<LayerAccount> layers;
 };
 
@@ -45,7 +45,7 @@ struct PhoneAccount {
 // header, and scratch memory: no solved system, recovered byte or hash.
 class Phones {
  public:
-  // Keeps a reference to the scenario. Of the video it reads only whether it has renditions.
+  // Keeps a reference to the scenario. Of the video it reads only which layers rest on which.
   explicit Phones(const Scenario& scenario, const Kernel& kernel = chosen_kernel(),
                   Scratch scratch = Scratch::kAmple);
   Phones(const Phones&) = delete;
@@ -57,8 +57,8 @@ class Phones {
   void tune(const SegmentAir& air);
   const Dropped& dropped() const { return index_.dropped(); }
 
-  // Asked after each layer is verified. On false, that layer does not count and the cause is
-  // kMissed.
+  // Asked after each layer is verified, with its number in the plan. On false, that layer does not
+  // count and the cause is kMissed.
   using InTime = std::function<bool(std::uint32_t layer)>;
 
   // For each transmission mode, the slots that its packets are in.
@@ -79,7 +79,7 @@ class Phones {
   void play_all(Range phones, std::span<Outcome> outcomes);
   // The same work, told in full.
   PhoneAccount explain(std::uint32_t phone);
-  PhoneAccount explain(const Reception& reception);
+  PhoneAccount explain(const Reception& reception, std::uint32_t phone = 0);
 
  private:
   // What each phone of a batch has to itself.
@@ -91,13 +91,15 @@ class Phones {
   };
 
   // Accounts are for a single phone.
-  std::span<const Outcome> climb(std::span<const Reception> receptions, const InTime& in_time,
+  std::span<const Outcome> climb(std::span<const std::uint32_t> phones,
+                                 std::span<const Reception> receptions, const InTime& in_time,
                                  std::vector<LayerAccount>* accounts);
   std::span<const Reception> draw_receptions(std::span<const std::uint32_t> phones);
   std::span<Handset> switch_on(std::span<const Reception> receptions);
   // Each phone of `climbing_` tries the renditions from the top, until it has verified one.
-  void descend(const InTime& in_time, std::vector<LayerAccount>* accounts);
-  void climb_to(std::uint32_t layer, const InTime& in_time, LayerAccount* account);
+  void descend(const Ladder& ladder, const InTime& in_time, std::vector<LayerAccount>* accounts);
+  void climb_to(const Ladder& ladder, std::uint32_t layer, const InTime& in_time,
+                LayerAccount* account);
   // Each gives the cause to stop, if any. A phone that has joined `running_` may yet fail.
   Cause receive(Handset& handset, LayerIndex& layer, LayerAccount* account);
   Cause join_batch(Handset& handset, LayerIndex& layer);

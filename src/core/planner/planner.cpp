@@ -3,7 +3,6 @@
 #include "core/coding/encoder.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/video/cap_choice.h"
-#include "core/scenario/renditions.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -24,7 +23,8 @@ Plan plan_with(const Planner& planner, RunId run, std::uint32_t segment,
             .allocation = std::move(allocation),
             .predicted = planner.memory().decision().successes_when_sent};
   for (std::size_t group = 0; group < scenario.groups.size(); ++group) {
-    if (highest_sent(scenario.video, plan.allocation) < scenario.groups[group].target_layer)
+    const Group& its = scenario.groups[group];
+    if (scenario.ladder_of(its).highest_sent(plan.allocation) < its.target_layer)
       plan.predicted[group] = 0;
   }
   for (const Mode& mode : scenario.modes) plan.mode_bytes.push_back(mode.packet_bytes);

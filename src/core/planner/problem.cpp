@@ -39,20 +39,21 @@ std::vector<std::uint8_t> modes_of(const Scenario& scenario, std::size_t layer) 
 
 }  // namespace
 
-std::vector<Promise> promises_of(const Scenario& scenario, Streams streams, Protect protect) {
+std::vector<Promise> promises_of(const Scenario& scenario, Protect protect) {
   const std::size_t sizes = size_classes(scenario).size();
   std::vector<Promise> promises;
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     const Group& group = scenario.groups[index];
     if (group.target_layer == 0) continue;
-    const std::size_t first = streams == Streams::kApart ? group.target_layer - 1 : 0;
+    const std::size_t first = scenario.ladder_of(group).first_needed_for(group.target_layer);
+    const std::size_t end = scenario.target_in_plan(group);
     if (protect == Protect::kGroup) {
-      promises.push_back({index, judged_phones(group), first, group.target_layer, true});
+      promises.push_back({index, judged_phones(group), first, end, true, group.stream});
       continue;
     }
     for (PhoneModel phone : worst_candidates(group, scenario.segments)) {
       phone.sizes = sizes;
-      promises.push_back({index, {{phone}}, first, group.target_layer});
+      promises.push_back({index, {{phone}}, first, end, false, group.stream});
     }
   }
   return promises;
@@ -76,26 +77,27 @@ Scenario Restriction::applied_to(Scenario scenario) const {
   return scenario;
 }
 
-Problem::Problem(const Scenario& scenario, Streams streams)
+Problem::Problem(const Scenario& scenario)
     : scenario_(&scenario),
-      streams_(streams),
-      promises_(promises_of(scenario, streams, scenario.protect)),
-      classes_(size_classes(scenario)),
-      lowest_target_(scenario.video.layers()) {
+      ladders_(scenario.video.ladders()),
+      promises_(promises_of(scenario, scenario.protect)),
+      classes_(size_classes(scenario)) {
   for (std::size_t layer = 0; layer < scenario.video.layers(); ++layer) {
     double bytes = 0;
     for (const SizeClass& each : classes_) bytes += each.share * each.sizes[layer];
     mean_sizes_.push_back(static_cast<std::uint32_t>(std::ceil(bytes)));
     modes_.push_back(modes_of(scenario, layer));
+    streams_.push_back(scenario.video.stream_of(layer));
     is_promised_.push_back(std::ranges::any_of(
         promises_, [&](const Promise& promise) { return promise.needs(layer); }));
   }
-  for (const Promise& promise : promises_) lowest_target_ = std::min(lowest_target_, promise.end);
+  for (const Ladder& ladder : ladders_) lowest_targets_.push_back(ladder.end);
+  for (const Promise& promise : promises_)
+    lowest_targets_[promise.stream] = std::min(lowest_targets_[promise.stream], promise.end);
 }
 
 struct Problem::Restricted {
-  Restricted(Scenario narrower, Streams streams)
-      : scenario(std::move(narrower)), problem(scenario, streams) {}
+  explicit Restricted(Scenario narrower) : scenario(std::move(narrower)), problem(scenario) {}
 
   Scenario scenario;
   Problem problem;
@@ -106,7 +108,7 @@ const Problem& Problem::under(const Restriction& restriction) const {
   const std::lock_guard lock(mutex_);
   std::shared_ptr<Restricted>& known = restricted_[restriction];
   if (!known) {
-    known = std::make_shared<Restricted>(restriction.applied_to(*scenario_), streams_);
+    known = std::make_shared<Restricted>(restriction.applied_to(*scenario_));
     known->problem.restriction_ = restriction;
   }
   return known->problem;
@@ -123,7 +125,7 @@ const Problem& Problem::on_bearers(const std::vector<std::uint8_t>& chosen) cons
   if (!known) {
     Scenario bound = *scenario_;
     bound.coding.modes = chosen;
-    known = std::make_shared<Restricted>(std::move(bound), streams_);
+    known = std::make_shared<Restricted>(std::move(bound));
   }
   return known->problem;
 }
@@ -138,8 +140,11 @@ std::uint32_t Problem::within_limits(double slots) const {
 
 std::uint32_t Problem::source_packets(const LayerSizes& sizes, std::size_t layer,
                                       std::uint8_t mode) const {
+  const std::size_t stream = streams_[layer];
   const bool is_only_headers =
-      layer == 0 && std::all_of(sizes.begin(), sizes.begin() + lowest_target_, std::logical_not());
+      layer == ladders_[stream].first &&
+      std::all_of(sizes.begin() + layer, sizes.begin() + lowest_targets_[stream],
+                  std::logical_not());
   return is_only_headers ? 1 : divide_up(sizes[layer], scenario_->packet_bytes_in(mode));
 }
 

@@ -24,6 +24,7 @@ struct Promise {
   std::size_t first = 0;
   std::size_t end = 0;
   bool is_mean = false;
+  std::size_t stream = 0;
 };
 
 // Segments of the same sizes, or a stratum of the run and the one segment that stands for it.
@@ -36,15 +37,8 @@ struct SizeClass {
 // Each different size that the run has, in the order in which they first come.
 std::vector<SizeClass> size_classes(const Scenario& scenario);
 
-// Whether a layer is decoded on top of those below it, or is a stream of its own.
-enum class Streams { kLayered, kApart };
-
-inline Streams streams_of(const Scenario& scenario) {
-  return scenario.video.renditions ? Streams::kApart : Streams::kLayered;
-}
-
 // By rising group.
-std::vector<Promise> promises_of(const Scenario& scenario, Streams streams, Protect protect);
+std::vector<Promise> promises_of(const Scenario& scenario, Protect protect);
 
 // Narrows what the planner may do. A plan that is found under a restriction also serves without it.
 struct Restriction {
@@ -60,8 +54,7 @@ struct Restriction {
 // Refers to the scenario that it was made from. Several threads may use it at once.
 class Problem {
  public:
-  explicit Problem(const Scenario& scenario) : Problem(scenario, streams_of(scenario)) {}
-  Problem(const Scenario& scenario, Streams streams);
+  explicit Problem(const Scenario& scenario);
 
   // It lives as long as this one.
   const Problem& under(const Restriction& restriction) const;
@@ -72,7 +65,8 @@ class Problem {
   const Problem& on_bearers(const std::vector<std::uint8_t>& chosen) const;
 
   const Scenario& scenario() const { return *scenario_; }
-  Streams streams() const { return streams_; }
+  std::span<const Ladder> ladders() const { return ladders_; }
+  std::size_t stream_of(std::size_t layer) const { return streams_[layer]; }
   std::span<const Promise> promises() const { return promises_; }
   std::span<const SizeClass> classes() const { return classes_; }
   // Rounded up, so that no layer is empty that some segment has.
@@ -105,13 +99,15 @@ class Problem {
   struct Restricted;
 
   const Scenario* scenario_;
-  Streams streams_;
+  std::vector<Ladder> ladders_;
+  std::vector<std::size_t> streams_;
   std::vector<Promise> promises_;
   std::vector<SizeClass> classes_;
   LayerSizes mean_sizes_;
   std::vector<std::vector<std::uint8_t>> modes_;
   std::vector<bool> is_promised_;
-  std::size_t lowest_target_ = 0;
+  // For each stream, as a number in the plan.
+  std::vector<std::size_t> lowest_targets_;
   Restriction restriction_;
   mutable std::mutex mutex_;
   mutable std::map<Restriction, std::shared_ptr<Restricted>> restricted_;

@@ -146,7 +146,13 @@ EventChannel channel_of(const Scenario& scenario, std::size_t group,
   }
   std::vector<double> demands = overlay.demands();
   demands.insert(demands.end(), {1.0 * scenario.groups[group].target_layer, shared ? 1.0 : 0.0});
-  return {group, events, overlay.sum(), shared, demands, overlay.measured()};
+  return {group,
+          events,
+          overlay.sum(),
+          shared,
+          demands,
+          overlay.measured(),
+          scenario.groups[group].stream};
 }
 
 std::vector<EventChannel> channels_of(const Scenario& scenario, bool brief) {
@@ -178,7 +184,7 @@ Range segments_during(const Scenario& scenario, const ChannelEvent& event) {
 }
 
 bool EventChannel::covers(const EventChannel& other) const {
-  return measured == other.measured &&
+  return measured == other.measured && stream == other.stream &&
          std::ranges::equal(demands, other.demands, std::greater_equal{});
 }
 

@@ -27,6 +27,7 @@ struct EventChannel {
   std::vector<double> demands;
   // The scenario's own, if `loss` has a process or traces that those figures do not describe.
   const LossProcess* measured = nullptr;
+  std::size_t stream = 0;
 
   // Whether a plan that serves this channel serves the other.
   bool covers(const EventChannel& other) const;

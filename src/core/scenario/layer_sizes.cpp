@@ -11,8 +11,9 @@ LayerSizes uncut_sizes(const Scenario& scenario, std::uint32_t segment) {
   const Video& video = scenario.video;
   LayerSizes sizes = video.sizes[segment % video.sizes.size()];
   Random random(Stream::kLayerSizes, {scenario.seed, segment});
-  for (std::uint32_t& size : sizes) {
-    const double factor = 1 + video.variation * (2 * random.uniform() - 1);
+  for (std::size_t layer = 0; std::uint32_t & size : sizes) {
+    const double variation = video.streams[video.stream_of(layer++)].variation;
+    const double factor = 1 + variation * (2 * random.uniform() - 1);
     size = static_cast<std::uint32_t>(std::round(size * factor));
   }
   return sizes;

@@ -62,6 +62,21 @@ void note_traces(const Scenario& scenario, std::vector<std::string>& notes) {
   }
 }
 
+void note_bitrates(const Setting& document, const Scenario& scenario,
+                   std::vector<std::string>& notes) {
+  const std::vector<Setting> tables =
+      document[document["stream"] ? "stream" : "video"].list(kMaxLayers);
+  for (std::size_t stream = 0; stream < tables.size(); ++stream) {
+    if (!tables[stream]["sizes"] && !tables[stream]["files"]) continue;
+    const std::string& name = scenario.video.streams[stream].name;
+    const std::vector<double> kbps = scenario.layer_kbps();
+    notes.push_back(fmt::format("with segments of {} ms, {} make layer_kbps = [{:.0f}] on average.",
+                                scenario.segment_ms,
+                                name.empty() ? "those bytes" : "the bytes of " + name,
+                                fmt::join(scenario.video.ladder(stream).part_of(kbps), ", ")));
+  }
+}
+
 void add_notes(const Scenario& scenario, std::vector<std::string>& notes) {
   const std::size_t rows = scenario.video.sizes.size();
   if (rows > 1 && rows < scenario.segments) {
@@ -173,11 +188,7 @@ LoadedScenario load_scenario(const ScenarioRequest& request) {
       assume_channels_of(root, document.root(), scenario, attachments);
     });
   }
-  if (const Setting video = document.root()["video"]; video["sizes"] || video["files"]) {
-    loaded.notes.push_back(
-        fmt::format("with segments of {} ms, those bytes make layer_kbps = [{:.0f}] on average.",
-                    scenario.segment_ms, fmt::join(scenario.layer_kbps(), ", ")));
-  }
+  note_bitrates(document.root(), scenario, loaded.notes);
   if (scenario.name.empty() && is_name(request.file.stem())) scenario.name = request.file.stem();
   if (request.phones) scale_phones(scenario.groups, scenario.phones(), *request.phones);
   scenario.seed = request.seed.value_or(scenario.seed);

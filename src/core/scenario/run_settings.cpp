@@ -96,9 +96,9 @@ Json keys_of(const LossModel& model, const std::vector<Mode>& modes) {
   return table;
 }
 
-Json document_of(const Group& group, const std::vector<Mode>& modes) {
+Json document_of(const Group& group, const Scenario& scenario) {
   const auto whole = [&](const LossModel& model) {
-    Json table = keys_of(model, modes);
+    Json table = keys_of(model, scenario.modes);
     if (model.cell_fades) table["cell_fades"] = document_of(*model.cell_fades);
     return table;
   };
@@ -112,6 +112,9 @@ Json document_of(const Group& group, const std::vector<Mode>& modes) {
                 {"phones", group.phones},
                 {"target_layer", group.target_layer},
                 {"coverage", group.coverage}});
+  if (scenario.video.streams.size() > 1)
+    table["watches"] = scenario.video.streams[group.stream].name;
+  if (!group.place.empty()) table["place"] = group.place;
   return table;
 }
 
@@ -123,17 +126,27 @@ Json document_of(const ChannelEvent& event, const Scenario& scenario) {
   return table;
 }
 
-Json document_of(const Video& video) {
-  Json table{{"variation", video.variation}, {"layering_overhead", video.layering_overhead}};
+Json document_of(const Video& video, std::size_t index) {
+  const VideoStream& stream = video.streams[index];
+  const auto own = [&](const auto& rows) {
+    Json list = Json::array();
+    for (const auto& row : rows) {
+      const std::span part = video.ladder(index, row.size()).part_of(row);
+      list.push_back(std::vector(part.begin(), part.end()));
+    }
+    return list;
+  };
+  Json table{{"variation", stream.variation}, {"layering_overhead", video.layering_overhead}};
   if (video.capped) table.update({{"capped", true}, {"keep_bytes", video.keep_bytes}});
   if (video.cap) table["cap"] = cap_document(*video.cap);
-  if (video.renditions) table["renditions"] = true;
-  if (video.files.empty()) {
-    table["sizes"] = video.sizes;
+  if (!stream.name.empty()) table["name"] = stream.name;
+  if (stream.renditions) table["renditions"] = true;
+  if (stream.files.empty()) {
+    table["sizes"] = own(video.sizes);
   } else {
     table["files"] = {
-        {"pattern", video.files}, {"first_layer", video.first_layer}, {"sizes", video.sizes}};
-    if (!video.hashes.empty()) table["files"]["hashes"] = video.hashes;
+        {"pattern", stream.files}, {"first_layer", stream.base_file}, {"sizes", own(video.sizes)}};
+    if (!video.hashes.empty()) table["files"]["hashes"] = own(video.hashes);
   }
   return table;
 }
@@ -169,8 +182,13 @@ Json document_of(const Scenario& scenario) {
              {"shed_peaks", scenario.shed_peaks},
              {"spread_edge", scenario.spread_edge},
              {"plan_ahead", scenario.plan_ahead},
-             {"video", document_of(scenario.video)},
              {"coding", document_of(scenario.coding, scenario.modes)}};
+  if (const Video& video = scenario.video; video.streams.front().name.empty()) {
+    table["video"] = document_of(video, 0);
+  } else {
+    for (std::size_t stream = 0; stream < video.streams.size(); ++stream)
+      table["stream"].push_back(document_of(video, stream));
+  }
   if (scenario.spread_ms) table["spread_ms"] = *scenario.spread_ms;
   if (scenario.modes.empty()) table["packet_bytes"] = scenario.packet_bytes;
   for (const Mode& mode : scenario.modes) {
@@ -190,8 +208,7 @@ Json document_of(const Scenario& scenario) {
   if (const VideoPlayer& player = scenario.player; player != VideoPlayer()) {
     table["player"] = {{"key_frame_every", player.key_frame_every}, {"hold_s", player.hold_s}};
   }
-  for (const Group& group : scenario.groups)
-    table["group"].push_back(document_of(group, scenario.modes));
+  for (const Group& group : scenario.groups) table["group"].push_back(document_of(group, scenario));
   for (const ChannelEvent& event : scenario.events)
     table["event"].push_back(document_of(event, scenario));
   for (const Fault& fault : scenario.faults) table["fault"].push_back(document_of(fault));
@@ -206,10 +223,12 @@ class StoredAttachments : public Attachments {
   }
 
   Video read_files(const Setting& files, std::optional<std::uint32_t> /*segments*/) override {
+    const VideoStream stream{
+        .files = files["pattern"].text(),
+        .base_file = files["first_layer"] ? files["first_layer"].whole(0, 1) : 1};
     return {.sizes = read_rows(files["sizes"]),
-            .files = files["pattern"].text(),
-            .hashes = read_hashes(files["hashes"]),
-            .first_layer = files["first_layer"] ? files["first_layer"].whole(0, 1) : 1};
+            .streams = {stream},
+            .hashes = read_hashes(files["hashes"])};
   }
 
   TraceReplay read_trace(const Setting& trace) override {

@@ -11,6 +11,54 @@
 
 namespace layercast::inline scenario {
 
+Ladder Video::ladder(std::size_t stream, std::uint32_t in_all) const {
+  const std::uint32_t end = stream + 1 < streams.size() ? streams[stream + 1].first : in_all;
+  return {std::min(streams[stream].first, in_all), std::min(end, in_all),
+          streams[stream].renditions};
+}
+
+std::vector<Ladder> Video::ladders() const {
+  std::vector<Ladder> all;
+  while (all.size() < streams.size()) all.push_back(ladder(all.size()));
+  return all;
+}
+
+std::size_t Video::stream_of(std::size_t layer) const {
+  return std::ranges::upper_bound(streams, layer, {}, &VideoStream::first) - streams.begin() - 1;
+}
+
+std::uint32_t Video::most_layers() const {
+  return std::ranges::max(ladders(), {}, &Ladder::layers).layers();
+}
+
+bool Video::varies() const {
+  return std::ranges::any_of(streams, [](const VideoStream& one) { return one.variation > 0; });
+}
+
+bool Video::has_files() const {
+  return std::ranges::any_of(streams, [](const VideoStream& one) { return !one.files.empty(); });
+}
+
+bool Video::has_only_renditions() const {
+  return std::ranges::all_of(streams, &VideoStream::renditions);
+}
+
+std::size_t Scenario::place_of(std::size_t group) const {
+  const std::string& place = groups[group].place;
+  while (!place.empty() && group > 0 && groups[group - 1].place == place) --group;
+  return group;
+}
+
+double Scenario::audience_of(std::size_t stream) const {
+  double watching = 0;
+  double all = 0;
+  for (const Group& group : groups) {
+    watching += group.stream == stream ? group.phones : 0;
+    all += group.phones;
+  }
+  return all > 0 ? watching / all : 1;
+}
+
 std::size_t Scenario::group_of(std::uint32_t phone) const {
   ensure(phone < phones());
   return std::ranges::upper_bound(groups, phone, {}, &Group::first_phone) - groups.begin() - 1;
@@ -23,7 +71,10 @@ std::vector<double> Scenario::layer_kbps() const {
         video.cap ? layer_sizes(*this, segment) : video.sizes[segment % video.sizes.size()];
     std::ranges::transform(kbps, sizes, kbps.begin(), std::plus());
   }
-  if (!video.renditions) std::partial_sum(kbps.begin(), kbps.end(), kbps.begin());
+  for (const Ladder& ladder : video.ladders()) {
+    const std::span own = ladder.part_of(kbps);
+    if (!ladder.renditions) std::partial_sum(own.begin(), own.end(), own.begin());
+  }
   for (double& rate : kbps) rate = rate * 8 / segments / segment_ms;
   return kbps;
 }

@@ -11,6 +11,7 @@
 #include "core/base/duration.h"
 #include "core/channel/loss_model.h"
 #include "core/coding/code.h"
+#include "core/scenario/ladder.h"
 #include "core/timeline/timeline.h"
 
 namespace layercast::inline scenario {
@@ -28,17 +29,29 @@ struct Cap {
   std::vector<std::uint32_t> packet_bytes;
 };
 
-struct Video {
-  // One row for each segment, repeated from the top if the run is longer.
-  std::vector<LayerSizes> sizes;
+// One camera.
+struct VideoStream {
+  // Empty for the only stream of a [video].
+  std::string name;
+  // The index of its base among all layers. It ends where the next begins.
+  std::uint32_t first = 0;
+  // Each layer is a whole video, which needs none below it. None is ever empty.
+  bool renditions = false;
   // Each size varies per segment, uniformly within this fraction.
   double variation = 0;
   // An absolute path with {segment} and {layer} in it. Empty for synthetic bytes.
   std::string files;
+  // The {layer} of the base layer's files, 0 or 1.
+  std::uint32_t base_file = 1;
+};
+
+// All that the cell carries. Its layers are those of its streams, one stream after another.
+struct Video {
+  // One row for each segment, repeated from the top if the run is longer.
+  std::vector<LayerSizes> sizes;
+  std::vector<VideoStream> streams = std::vector<VideoStream>(1);
   // A hash of each file, by row and layer, once a run has pinned them.
   std::vector<std::vector<std::uint64_t>> hashes;
-  // The {layer} of the base layer's files, 0 or 1.
-  std::uint32_t first_layer = 1;
   // The share of bitrate that layered encoding costs over one stream.
   double layering_overhead = 0;
   // The encoder obeys the plan's cap, so that peaks no longer set the budget. It is off, because it
@@ -48,16 +61,22 @@ struct Video {
   double keep_bytes = 0.95;
   // Unset until the planner has chosen.
   std::optional<Cap> cap;
-  // Each layer is a whole video, which needs none below it. None is ever empty.
-  bool renditions = false;
 
-  // What outputs call a layer.
-  const char* noun() const { return renditions ? "rendition" : "layer"; }
-  // The index of the lowest layer that this target rests on.
-  std::uint32_t first_needed_for(std::uint32_t target) const {
-    return renditions && target > 0 ? target - 1 : 0;
-  }
   std::uint32_t layers() const { return static_cast<std::uint32_t>(sizes.front().size()); }
+  Ladder ladder(std::size_t stream) const { return ladder(stream, layers()); }
+  // In a plan of so many layers.
+  Ladder ladder(std::size_t stream, std::uint32_t in_all) const;
+  std::vector<Ladder> ladders() const;
+  std::size_t stream_of(std::size_t layer) const;
+  // Of any one stream.
+  std::uint32_t most_layers() const;
+  bool varies() const;
+  bool has_files() const;
+  bool has_only_renditions() const;
+  // As --set takes it, for a key of all streams.
+  std::string key() const { return streams.front().name.empty() ? "video" : "stream.*"; }
+  // What outputs call a layer.
+  const char* noun() const { return has_only_renditions() ? "rendition" : "layer"; }
 };
 
 enum class Scheme { kAuto, kSystematic, kPlain };
@@ -86,6 +105,7 @@ struct Mode {
 // Who is promised the target: each judged phone, or only a group's share of outcomes.
 enum class Protect { kWorstPhone, kGroup };
 
+// The phones of a [[group]] that watch one stream.
 struct Group {
   std::string name;
   std::uint32_t first_phone = 0;
@@ -96,6 +116,9 @@ struct Group {
   LossModel loss;
   // What the planner is told instead of `loss`, if anything.
   std::optional<LossModel> assumed;
+  std::size_t stream = 0;
+  // The name of its [[group]], if that has several rows. They lie next to each other.
+  std::string place;
 };
 
 // Losses on top of some groups' own, for a while. The planner does not see them.
@@ -195,6 +218,14 @@ struct Scenario {
 
   std::uint32_t phones() const { return groups.back().first_phone + groups.back().phones; }
   std::size_t group_of(std::uint32_t phone) const;
+  // The first group of the same [[group]].
+  std::size_t place_of(std::size_t group) const;
+  Ladder ladder_of(const Group& group) const { return video.ladder(group.stream); }
+  std::uint32_t target_in_plan(const Group& group) const {
+    return ladder_of(group).in_plan(group.target_layer);
+  }
+  // The share of the phones that watch it.
+  double audience_of(std::size_t stream) const;
   // The mean bitrate of each layer with those that it needs, over the run.
   std::vector<double> layer_kbps() const;
   // The largest budget that the carrier and the limits allow.

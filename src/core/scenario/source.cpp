@@ -54,7 +54,8 @@ Bytes file_bytes(const Path& file, std::size_t size) {
 }
 
 Bytes pinned_bytes(const Video& video, std::uint32_t row, std::uint32_t layer, std::size_t size) {
-  const Path file = layer_file(video, row, layer);
+  const VideoStream& stream = video.streams[video.stream_of(layer)];
+  const Path file = layer_file(stream, row, layer - stream.first);
   Bytes bytes = file_bytes(file, size);
   if (video.hashes.empty()) return bytes;
   if (row >= video.hashes.size() || layer >= video.hashes[row].size() ||
@@ -71,17 +72,22 @@ std::string counting_from(std::string pattern, const std::string& name, const st
   return pattern;
 }
 
-Path layer_file(const Video& video, std::uint32_t segment, std::uint32_t layer) {
-  std::string pattern = video.files;
+Path layer_file(const VideoStream& stream, std::uint32_t segment, std::uint32_t layer) {
+  std::string pattern = stream.files;
   fill_in(pattern, "segment", segment);
-  fill_in(pattern, "layer", video.first_layer + layer);
+  fill_in(pattern, "layer", stream.base_file + layer);
   return pattern;
 }
 
-double video_kbps(const Scenario& scenario) { return scenario.layer_kbps().back(); }
+double video_kbps(const Scenario& scenario) {
+  const std::vector<double> kbps = scenario.layer_kbps();
+  double sum = 0;
+  for (const Ladder& ladder : scenario.video.ladders()) sum += kbps[ladder.end - 1];
+  return sum;
+}
 
 Scenario with_video_pinned(Scenario scenario) {
-  if (scenario.video.files.empty()) return scenario;
+  if (!scenario.video.has_files()) return scenario;
   std::vector<std::vector<std::uint64_t>> hashes(
       std::min<std::size_t>(scenario.video.sizes.size(), scenario.segments));
   for (std::uint32_t row = 0; row < hashes.size(); ++row) {
@@ -100,7 +106,7 @@ std::vector<Bytes> read_layers(const Scenario& scenario, std::uint32_t segment) 
   for (const std::uint32_t size : layer_sizes(scenario, segment)) {
     ++layer;
     layers.push_back(
-        video.files.empty()
+        video.streams[video.stream_of(layer - 1)].files.empty()
             ? synthetic_bytes(Random(Stream::kLayerBytes, {scenario.seed, segment, layer}), size)
             : pinned_bytes(video, row, layer - 1, size));
   }

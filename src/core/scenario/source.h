@@ -15,14 +15,14 @@ namespace layercast::inline scenario {
 // many digits.
 std::string counting_from(std::string pattern, const std::string& name, const std::string& first);
 
-// Fills in the {segment} and {layer} of Video::files. Here, both count from 0.
-Path layer_file(const Video& video, std::uint32_t segment, std::uint32_t layer);
+// Fills in the {segment} and {layer} of its files. Here, both count from 0.
+Path layer_file(const VideoStream& stream, std::uint32_t segment, std::uint32_t layer);
 
 // Before any cap, and as they go on air.
 LayerSizes uncut_sizes(const Scenario& scenario, std::uint32_t segment);
 LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment);
 
-// The bitrate of all layers together, as a mean over the run's segments.
+// The bitrate of all streams at their best, as a mean over the run's segments.
 double video_kbps(const Scenario& scenario);
 
 // Reads every file of the video that the run needs. From then on, only those bytes pass for it.

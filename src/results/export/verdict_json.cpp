@@ -55,6 +55,8 @@ Json group_json(const Scenario& scenario, const Verdict& verdict, std::size_t in
   Json json{{"name", group.name},
             {"target_layer", group.target_layer},
             {"phones", tally.judged_phones()}};
+  if (const std::string& stream = scenario.video.streams[group.stream].name; !stream.empty())
+    json["stream"] = stream;
   json.update(counts_json(scenario, tally.judged));
   json["predicted"] = verdict.predicted.empty() || group.target_layer == 0
                           ? Json()
@@ -167,7 +169,7 @@ Json counts_json(const Scenario& scenario, const Counts& counts) {
           {"share", or_null(counts.share())},
           {"share_of_scheduled", or_null(counts.share_of_scheduled())},
           {"mean_kbps", counts.mean_kbps()},
-          {"layer_counts", std::span(counts.layers).first(scenario.video.layers() + 1)}};
+          {"layer_counts", std::span(counts.layers).first(scenario.video.most_layers() + 1)}};
 }
 
 Json viewer_json(const std::optional<Viewer>& viewer) {
@@ -222,7 +224,7 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
             {"promise", scenario.promise},
             {"simulated", settings.simulated},
             {"player", player_json(scenario.player)},
-            {"renditions", scenario.video.renditions},
+            {"renditions", scenario.video.has_only_renditions()},
             {"phones", scenario.phones()},
             {"segments", scenario.segments},
             {"hosts", settings.hosts},

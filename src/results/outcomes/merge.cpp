@@ -40,7 +40,7 @@ bool fits(const Batch& batch, const RunSettings& settings) {
   return (lacked.empty() || lacked.ranges().back().end <= settings.scenario.budget) &&
          batch.host < settings.hosts &&
          batch.outcomes.size() == settings.assignment().seats(batch.host) &&
-         highest <= settings.scenario.video.layers();
+         highest <= settings.scenario.video.most_layers();
 }
 
 SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,

@@ -65,7 +65,8 @@ void EventCosts::count_phones(const SegmentOutcomes& outcomes, const SentLayers&
       const Outcome outcome = seats[seat];
       const Band& band = bands_.of_seat(host, seat);
       if (outcome.layer >= band.needs || outcome.absent != Absence::kPresent) continue;
-      const bool lost = outcome.cause == Cause::kLoss && !sent.is_ceiling(outcome.layer);
+      const bool lost = outcome.cause == Cause::kLoss &&
+                        !sent.is_ceiling(scenario_.groups[band.group], outcome.layer);
       const bool corrupted =
           outcome.cause == Cause::kFailed && corrupts(scenario_, band.group, outcomes.segment);
       if (!lost && !corrupted && outcome.cause != Cause::kRank) continue;

@@ -89,7 +89,7 @@ std::optional<FaultCosts::Harm> FaultCosts::harm_in(Outcome outcome, const Band&
     case Absence::kPresent:
       break;
   }
-  if (sent.is_ceiling(outcome.layer)) return std::nullopt;
+  if (sent.is_ceiling(scenario_.groups[band.group], outcome.layer)) return std::nullopt;
   if (outcome.cause != Cause::kFailed) return outcome.cause == Cause::kOffAir ? kOffAir : kLate;
   // A channel that corrupts packets fails verification by itself.
   return corrupts(scenario_, band.group, segment_) ? std::nullopt : std::optional(kFailed);

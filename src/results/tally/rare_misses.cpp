@@ -78,15 +78,16 @@ double failure_at_sizes(const Scenario& scenario, const Group& group, const Plan
   for (std::uint32_t& bytes : sizes) bytes = static_cast<std::uint32_t>(std::round(factor * bytes));
   if (scenario.video.cap) sizes = cut_to_cap(*scenario.video.cap, sizes);
   Allocation allocation = plan.allocation;
-  const std::size_t first = scenario.video.first_needed_for(group.target_layer);
-  for (std::size_t index = first; index < group.target_layer; ++index) {
+  const Ladder ladder = scenario.ladder_of(group);
+  for (std::size_t index = ladder.first_needed_for(group.target_layer);
+       index < ladder.in_plan(group.target_layer); ++index) {
     LayerAllocation& layer = allocation.layers[index];
     layer.source_packets = divide_up(sizes[index], scenario.packet_bytes_in(layer.mode));
     if (layer.source_packets > layer.packets) return 1;
     if (layer.code.shuffled)
       layer.code = shuffled_code(layer.source_packets, layer.packets, layer.code.sturdy);
   }
-  const Broadcast broadcast(scenario.timeline(), allocation, streams_of(scenario));
+  const Broadcast broadcast(scenario.timeline(), allocation, ladder);
   return 1 - reach_of(scenario, group, broadcast).chance.back();
 }
 
@@ -96,21 +97,22 @@ double cost_of_peak(const Scenario& scenario, const Group& group, const Plan& pl
   // So many peaks may be usual in a run, if this one met none.
   constexpr double kUnmetPeaks = 3.84;
   const Video& video = scenario.video;
-  if (video.variation == 0 || group.target_layer == 0 || !scenario.coding.packets.empty()) return 0;
+  const double variation = video.streams[group.stream].variation;
+  if (variation == 0 || group.target_layer == 0 || !scenario.coding.packets.empty()) return 0;
   double most = 1 - (scenario.protect == Protect::kGroup ? scenario.promise : scenario.plan_for);
   if (scenario.shed_peaks) most *= std::max(scenario.segments / kUnmetPeaks, 1.0);
   if (scenario.best_effort) most = 1;
   LayerSizes largest = video.sizes.front();
   for (const LayerSizes& sizes : video.sizes)
     std::ranges::transform(largest, sizes, largest.begin(), std::ranges::max);
-  return std::min(most, failure_at_sizes(scenario, group, plan, largest, 1 + video.variation));
+  return std::min(most, failure_at_sizes(scenario, group, plan, largest, 1 + variation));
 }
 
 // Of the share of a group that fails in one segment, over the sizes that a seed may draw for the
 // user's own packets.
 double size_variance(const Scenario& scenario, const Group& group, const Plan& plan) {
   constexpr int kStretches = 10;
-  const double variation = scenario.video.variation;
+  const double variation = scenario.video.streams[group.stream].variation;
   if (variation == 0 || group.target_layer == 0 || scenario.coding.packets.empty()) return 0;
   const LayerSizes& sizes = scenario.video.sizes[plan.segment % scenario.video.sizes.size()];
   // Each stretch is half as wide as the one below, and is charged with its largest size.
@@ -154,14 +156,15 @@ double worst_seat_under(const Scenario& scenario, const EventChannel& channel,
 double swing_under(const Scenario& scenario, const EventChannel& channel, const Plan& plan) {
   constexpr int kStepsEachWay = 4;
   const Video& video = scenario.video;
-  if (video.variation == 0) return 0;
   const Group& calm = scenario.groups[channel.group];
+  const double variation = video.streams[calm.stream].variation;
+  if (variation == 0) return 0;
   Group struck = calm;
   struck.loss = channel.loss;
   const LayerSizes& sizes = video.sizes[plan.segment % video.sizes.size()];
   double most = 0;
   for (int step = -kStepsEachWay; step <= kStepsEachWay; ++step) {
-    const double factor = 1 + video.variation * step / kStepsEachWay;
+    const double factor = 1 + variation * step / kStepsEachWay;
     most = std::max(most, failure_at_sizes(scenario, struck, plan, sizes, factor) -
                               failure_at_sizes(scenario, calm, plan, sizes, factor));
   }
@@ -205,9 +208,12 @@ void RareMisses::add(const Plan& plan) {
   next_segment_ = plan.segment + divide_up(scenario_.segments, kPlansExamined);
   ++plans_;
   const BlockSampler sampler(scenario_.timeline());
-  const Broadcast broadcast(scenario_.timeline(), plan.allocation, streams_of(scenario_));
+  std::vector<Broadcast> streams;
+  for (const Ladder& ladder : scenario_.video.ladders())
+    streams.emplace_back(sampler.timeline(), plan.allocation, ladder);
   for (std::size_t index = 0; index < found_.size(); ++index) {
     const Group& group = scenario_.groups[index];
+    const Broadcast& broadcast = streams[group.stream];
     Found& found = found_[index];
     // The replay of a trace has the differences between its spots too.
     found.variances += coefficient_variance(group, broadcast) +

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <bitset>
+#include <cstdint>
 
-#include "core/scenario/renditions.h"
+#include "core/scenario/scenario.h"
 
 namespace layercast::inline results {
 
@@ -10,22 +12,34 @@ namespace layercast::inline results {
 class SentLayers {
  public:
   SentLayers() = default;
-  SentLayers(const Video& video, const Allocation& allocation)
-      : sent_(highest_sent(video, allocation)) {
-    for (std::size_t index = 0; index < allocation.layers.size(); ++index) {
-      const LayerAllocation& layer = allocation.layers[index];
-      unsent_[index] = video.renditions ? index >= sent_ : layer.packets < layer.source_packets;
+  SentLayers(const Video& video, const Allocation& allocation) {
+    for (std::size_t stream = 0; stream < video.streams.size(); ++stream) {
+      const Ladder ladder = video.ladder(stream, allocation.layers.size());
+      OfStream& its = streams_[stream];
+      its.sent = ladder.highest_sent(allocation);
+      for (std::size_t index = 0; index < ladder.layers(); ++index) {
+        const LayerAllocation& layer = allocation.layers[ladder.first + index];
+        its.unsent[index] =
+            ladder.renditions ? index >= its.sent : layer.packets < layer.source_packets;
+      }
     }
   }
 
-  bool is_shed(std::uint32_t target) const { return target > sent_; }
-
-  // Whether no phone could have got any higher.
-  bool is_ceiling(std::size_t layer) const { return unsent_[layer]; }
+  bool is_shed(const Group& group) const {
+    return group.target_layer > streams_[group.stream].sent;
+  }
+  // Whether none of the group's phones could have got any higher.
+  bool is_ceiling(const Group& group, std::size_t layer) const {
+    return streams_[group.stream].unsent[layer];
+  }
 
  private:
-  std::uint32_t sent_ = kMaxLayers;
-  std::bitset<kMaxLayers + 1> unsent_;
+  struct OfStream {
+    std::uint32_t sent = kMaxLayers;
+    std::bitset<kMaxLayers + 1> unsent;
+  };
+
+  std::array<OfStream, kMaxLayers> streams_;
 };
 
 }  // namespace layercast::inline results

@@ -11,14 +11,16 @@
 namespace layercast::inline results {
 namespace {
 
-// For each layer from 0, the bitrate of it and all that it needs.
-std::vector<double> kbps_by_layer(const Scenario& scenario, std::uint32_t segment) {
-  std::vector<double> kbps{0};
-  for (const std::uint32_t bytes : layer_sizes(scenario, segment)) {
-    const double below = scenario.video.renditions ? 0 : kbps.back();
-    kbps.push_back(below + 8.0 * bytes / scenario.segment_ms);
+// For each stream, and each of its layers from 0, the bitrate of it and all that it needs.
+std::vector<std::vector<double>> kbps_by_layer(const Scenario& scenario, std::uint32_t segment) {
+  const LayerSizes sizes = layer_sizes(scenario, segment);
+  std::vector<std::vector<double>> streams;
+  for (const Ladder& ladder : scenario.video.ladders()) {
+    std::vector<double>& kbps = streams.emplace_back(1);
+    for (const std::uint32_t bytes : ladder.part_of(sizes))
+      kbps.push_back((ladder.renditions ? 0 : kbps.back()) + 8.0 * bytes / scenario.segment_ms);
   }
-  return kbps;
+  return streams;
 }
 
 }  // namespace
@@ -106,7 +108,8 @@ TimeBucket& Tally::current_bucket() {
 
 Counts Tally::empty_cell(std::size_t band, const SentLayers& sent) {
   const std::size_t group = bands_.all()[band].group;
-  const std::uint32_t target = scenario_.groups[group].target_layer;
+  const Group& its = scenario_.groups[group];
+  const std::uint32_t target = its.target_layer;
   Counts counts = std::exchange(cells_[band].others, {});
   counts.lacks_target = target == 0;
   counts.layers[0] = counts.written_off;
@@ -114,7 +117,8 @@ Counts Tally::empty_cell(std::size_t band, const SentLayers& sent) {
     const auto present = std::exchange(cells_[band].present[layer], {});
     CauseCounts causes;
     std::ranges::copy(present, causes.by_cause.begin());
-    if (sent.is_ceiling(layer)) causes.not_sent = present[static_cast<std::size_t>(Cause::kLoss)];
+    if (sent.is_ceiling(its, layer))
+      causes.not_sent = present[static_cast<std::size_t>(Cause::kLoss)];
     const std::uint32_t failed = present[static_cast<std::size_t>(Cause::kFailed)];
     if (failed > 0 && corrupts(scenario_, group, totals_.segments)) causes.corrupted = failed;
     totals_.causes.add(causes);
@@ -125,18 +129,19 @@ Counts Tally::empty_cell(std::size_t band, const SentLayers& sent) {
       counts.reached += counts.layers[layer];
     }
   }
-  if (sent.is_shed(target)) counts.lost_while_shed = counts.misses.by_channel();
+  if (sent.is_shed(its)) counts.lost_while_shed = counts.misses.by_channel();
   return counts;
 }
 
 // Moves each cell's counts to the sums that they belong to, and returns each group's judged ones.
 std::vector<Counts> Tally::close_cells(const SentLayers& sent, Counts& all) {
-  const std::vector<double> kbps = kbps_by_layer(scenario_, totals_.segments);
+  const std::vector<std::vector<double>> by_stream = kbps_by_layer(scenario_, totals_.segments);
   std::vector<Counts> judged(totals_.groups.size());
   for (std::size_t number = 0; number < cells_.size(); ++number) {
     const Band& band = bands_.all()[number];
     if (band.phones == 0) continue;
     Counts counts = empty_cell(number, sent);
+    const std::vector<double>& kbps = by_stream[scenario_.groups[band.group].stream];
     counts.kbps = std::inner_product(kbps.begin(), kbps.end(), counts.layers.begin(), 0.0);
     band_counts_[number].add(counts);
     all.add(counts);

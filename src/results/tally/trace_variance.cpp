@@ -36,8 +36,9 @@ using LayersByMode = std::map<std::uint8_t, ModeLayers>;
 
 LayersByMode needed_layers(const Video& video, const Group& group, const Allocation& allocation) {
   LayersByMode modes;
-  const std::uint32_t first = video.first_needed_for(group.target_layer);
-  for (std::uint32_t index = first; index < group.target_layer; ++index) {
+  const Ladder ladder = video.ladder(group.stream);
+  for (std::uint32_t index = ladder.first_needed_for(group.target_layer);
+       index < ladder.in_plan(group.target_layer); ++index) {
     const LayerAllocation& layer = allocation.layers[index];
     Words slots(words_for(allocation.schedule.size()));
     for (std::size_t slot = 0; slot < allocation.schedule.size(); ++slot) {

@@ -67,7 +67,7 @@ class Evidence {
   void add_plan(const Plan& plan) {
     const SentLayers sent(run_.settings().scenario.video, plan.allocation);
     for (std::size_t group = 0; group < shed_.size(); ++group) {
-      if (sent.is_shed(run_.settings().scenario.groups[group].target_layer))
+      if (sent.is_shed(run_.settings().scenario.groups[group]))
         shed_[group].add(Range::only(plan.segment));
     }
 

@@ -70,16 +70,17 @@ void play(const Scenario& scenario, std::uint32_t phone, Replay& replay) {
 
   Phones phones(scenario);
   phones.tune(air);
-  replay.account = phones.explain(receive(scenario, phone, phones, replay));
+  replay.account = phones.explain(receive(scenario, phone, phones, replay), phone);
 
   // A phone opens no packet of an empty layer, but it hears them.
   const Allocation& sent = plan.allocation;
+  const std::size_t first = scenario.ladder_of(scenario.groups[scenario.group_of(phone)]).first;
   for (std::size_t slot = 0; slot < slots.size(); ++slot) {
     const std::size_t layer = sent.schedule[slot];
-    if (layer == 0 || layer > replay.account.layers.size()) continue;
+    if (layer <= first || layer > first + replay.account.layers.size()) continue;
     if (sent.layers[layer - 1].source_packets == 0 && !replay.lost_slots.contains(slot) &&
         !replay.missing_slots.contains(slot)) {
-      ++replay.account.layers[layer - 1].heard;
+      ++replay.account.layers[layer - first - 1].heard;
     }
   }
 }

@@ -52,7 +52,7 @@ class Stage {
 
   Phones& tune(const Kernel& kernel = chosen_kernel()) {
     scenario_.budget = slots_.size();
-    scenario_.video.renditions = renditions;
+    scenario_.video.streams[0].renditions = renditions;
     scenario_.groups = {{.phones = 100'000, .loss = channel}};
     const Plan& plan = segment.plan;
     phones_.emplace(scenario_, kernel);

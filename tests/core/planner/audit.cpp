@@ -12,7 +12,6 @@
 #include "core/planner/report/alternatives.h"
 #include "core/planner/report/headroom.h"
 #include "core/planner/report/peaks.h"
-#include "core/scenario/renditions.h"
 #include "core/scenario/source.h"
 
 namespace layercast {
@@ -50,13 +49,13 @@ Scenario crowd_of(Scenario scenario, Group group) {
 // The segments of a run in which a target is sent, as a tower plans them.
 class SentSegments {
  public:
-  SentSegments(const Planner& planner, std::uint32_t target) {
+  SentSegments(const Planner& planner, std::size_t stream, std::uint32_t target) {
     const Scenario& scenario = planner.scenario();
     const std::uint32_t different = size_classes(scenario).size() == 1 ? 1 : scenario.segments;
     for (std::uint32_t segment = 0; segment < different; ++segment) {
       std::vector<Bytes> layers = read_layers(scenario, segment);
       Plan plan = planner.plan(1, segment, layers);
-      const std::uint32_t top = highest_sent(scenario.video, plan.allocation);
+      const std::uint32_t top = scenario.video.ladder(stream).highest_sent(plan.allocation);
       if (top < target) continue;
       tops_.push_back(top);
       segments_.emplace_back(std::move(plan), std::move(layers));
@@ -166,8 +165,8 @@ Share share_of_worst_phone(const Scenario& scenario, const SentSegments& sent, c
 // Over the whole crowd and the whole run, shed segments too.
 void check_bitrate(const Planner& planner, const Assessment& assessment, Faults& faults) {
   const Scenario& scenario = planner.scenario();
-  const SentSegments all(planner, 0);
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+    const SentSegments all(planner, scenario.groups[index].stream, 0);
     const Scenario crowd = crowd_of(scenario, scenario.groups[index]);
     Phones phones(crowd);
     // What is lost of what is sent, which varies less than either.
@@ -178,10 +177,8 @@ void check_bitrate(const Planner& planner, const Assessment& assessment, Faults&
       phones.tune(encoded.air());
       const LayerSizes sizes = layer_sizes(scenario, round % all.size());
       const auto kbps_up_to = [&](std::uint32_t top) {
-        return 8 *
-               std::accumulate(sizes.begin() + scenario.video.first_needed_for(top),
-                               sizes.begin() + top, 0.0) /
-               scenario.segment_ms;
+        const std::span played = scenario.ladder_of(scenario.groups[index]).needed_for(top, sizes);
+        return 8 * std::accumulate(played.begin(), played.end(), 0.0) / scenario.segment_ms;
       };
       sent_kbps += kbps_up_to(all.layers_in(round));
       double& its = lost.emplace_back(kbps_up_to(all.layers_in(round)));
@@ -204,7 +201,7 @@ void check_decoders(const Planner& planner, const Assessment& assessment, Faults
     const Group& group = scenario.groups[index];
     if (group.target_layer == 0) continue;
     const GroupPrediction& claim = assessment.groups[index];
-    const SentSegments sent(planner, group.target_layer);
+    const SentSegments sent(planner, group.stream, group.target_layer);
     const Share mean = decoded_share(scenario, sent, group);
     const double expected_error =
         std::sqrt((1 - claim.mean_success) / (kSegments * kPhonesPerSegment));
@@ -231,7 +228,7 @@ void check_decoders(const Planner& planner, const Assessment& assessment, Faults
 }
 
 double mean_failure(const Scenario& scenario, const Allocation& allocation, const Group& group) {
-  return 1 - reach_over({scenario.timeline(), allocation, streams_of(scenario)}, group.loss, 0,
+  return 1 - reach_over({scenario.timeline(), allocation, scenario.ladder_of(group)}, group.loss, 0,
                         group.coverage, group.target_layer, Precision::for_groups_of(scenario, 32))
                  .chance.back();
 }
@@ -359,7 +356,7 @@ std::vector<std::string> audit_closely(Scenario scenario, double times_smallest)
   const Planner planner(scenario);
   const Assessment assessment = assess(planner);
   const Group& group = scenario.groups.front();
-  const SentSegments sent(planner, group.target_layer);
+  const SentSegments sent(planner, group.stream, group.target_layer);
   const auto share_at = [&](double loss, std::uint32_t phones_each) {
     Group changed = group;
     std::get<TimedBursts>(changed.loss.process).loss = {loss, loss};
@@ -384,7 +381,7 @@ std::vector<std::string> audit_closely(Scenario scenario, double times_smallest)
   const double most_loss = headroom(planner).front().loss.value();
   expect_near("the share at the headroom", scenario.promise, share_at(most_loss, kManyPhones / 2));
   for (const auto& [loss, reach] :
-       quality_by_loss(planner.scenario(), group.loss, assessment.limiting.allocation,
+       quality_by_loss(planner.scenario(), group, assessment.limiting.allocation,
                        std::array{most_loss + 0.04, most_loss + 0.08})) {
     expect_near("the line of quality", reach.chance.back(), share_at(loss, kPhonesPerSegment));
   }
@@ -400,7 +397,7 @@ std::vector<std::string> audit_risk(const Scenario& given) {
   const Planner planner(given);
   const Scenario& scenario = planner.scenario();
   const Group& group = scenario.groups.front();
-  const SentSegments sent(planner, 0);
+  const SentSegments sent(planner, group.stream, 0);
   const Scenario crowd = crowd_of(scenario, group);
   Phones phones(crowd);
   double broken = 0;

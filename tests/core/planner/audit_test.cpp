@@ -95,6 +95,25 @@ TEST_P(PeakyRenditions, KeepAllThatThePlannerClaims) {
 
 INSTANTIATE_TEST_SUITE_P(Audit, PeakyRenditions, ::testing::Values(2, 3));
 
+class MotleyCameras : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(MotleyCameras, KeepAllThatThePlannerClaims) {
+  EXPECT_THAT(audit(with_second_camera(motley_scenario(GetParam()), GetParam() % 3 == 0)),
+              ::testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Audit, MotleyCameras, ::testing::Values(2, 3, 7, 9, 14, 15, 25));
+
+class PeakyCameras : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(PeakyCameras, KeepAllThatThePlannerClaims) {
+  Scenario scenario = with_second_camera(peaky_scenario(GetParam()), false);
+  scenario.shed_peaks = GetParam() % 2 == 0;
+  EXPECT_THAT(audit(scenario), ::testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Audit, PeakyCameras, ::testing::Values(2, 3));
+
 class InStep : public ::testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(InStep, TheBoundHoldsAtEveryPhaseAndOffset) {

@@ -37,7 +37,7 @@ inline double least_worst_failure(const Scenario& scenario, const Allocation& al
                                   const Group& group) {
   constexpr double kErrors = 4;
   if (group.target_layer == 0) return 0;
-  const Broadcast broadcast(scenario.timeline(), allocation, streams_of(scenario));
+  const Broadcast broadcast(scenario.timeline(), allocation, scenario.ladder_of(group));
   double worst = 0;
   for (const PhoneModel& phone : worst_candidates(group, scenario.segments)) {
     const Odds odds = Evaluator(broadcast.slots, phone, {.batches = 64, .key = 1})

@@ -70,7 +70,7 @@ class PlainSearch {
     for (const Group& group : scenario_.groups) {
       const Reach reach = reach_over(broadcast, group.loss, 0, 1, problem_.layers(),
                                      Precision::for_groups_of(scenario_, 24));
-      kbps += reach.mean_kbps(scenario_, sizes()) * group.phones / scenario_.phones();
+      kbps += reach.mean_kbps(scenario_, group, sizes()) * group.phones / scenario_.phones();
     }
     return kbps;
   }

@@ -23,7 +23,7 @@ Packets packets_of(std::span<const LayerAllocation> layers) {
 
 TEST(Planner, GivesTheSamePlansInAnyOrderOnAnyThreadWithOrWithoutAHint) {
   Scenario scenario = one_group({20, 40}, fades(0.2, 80), 300);
-  scenario.video.variation = 0.3;
+  scenario.video.streams[0].variation = 0.3;
   const Planner alone(scenario);
   const Planner shared(alone.scenario(), alone.hint());
   std::vector<Plan> plans(6);
@@ -43,7 +43,7 @@ TEST(Planner, GivesTheSamePlansInAnyOrderOnAnyThreadWithOrWithoutAHint) {
 TEST(Planner, FindsTheSamePolicyWithAnyNumberOfThreads) {
   Scenario scenario = one_group({8, 16}, fades(0.1, 30), 60);
   scenario.groups.push_back({"far", 10'000, 10'000, 1, 1, independent(0.3)});
-  scenario.video.variation = 0.2;
+  scenario.video.streams[0].variation = 0.2;
   const std::size_t threads = use_threads(1);
   const std::string alone = Planner(scenario).hint();
   use_threads(5);

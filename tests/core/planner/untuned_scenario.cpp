@@ -135,7 +135,7 @@ Scenario motley_scenario(std::uint64_t seed) {
   if (random.below(5) == 0)
     scenario.air = {scenario.segment_ms / between(random, 2, 12), scenario.segment_ms / 13.0};
   scenario.shed_peaks = true;
-  if (random.below(4) == 0) scenario.video.variation = 0.4 * random.uniform();
+  if (random.below(4) == 0) scenario.video.streams[0].variation = 0.4 * random.uniform();
   scenario.coding.scheme = std::array{Scheme::kAuto, Scheme::kAuto, Scheme::kSystematic,
                                       Scheme::kPlain}[random.below(4)];
   if (random.below(8) == 0) scenario.coding.field = Field::kBinary;
@@ -155,18 +155,36 @@ Scenario peaky_scenario(std::uint64_t seed) {
   Random random(Stream::kLayerSizes, {seed, 0, 0, 0});
   Scenario scenario = motley_scenario(random.next() % 100'000);
   scenario.segments = 100 + random.below(200);
-  scenario.video.variation = 0;
+  scenario.video.streams[0].variation = 0;
   if (random.below(5) == 0) scenario.protect = Protect::kGroup;
   add_peaks(scenario, seed);
   return scenario;
 }
 
 Scenario as_renditions(Scenario scenario) {
-  scenario.video.renditions = true;
+  scenario.video.streams[0].renditions = true;
   for (LayerSizes& sizes : scenario.video.sizes) {
     sizes.front() = std::max(sizes.front(), 2U);
     std::partial_sum(sizes.begin(), sizes.end(), sizes.begin());
   }
+  return scenario;
+}
+
+Scenario with_second_camera(Scenario scenario, bool as_renditions) {
+  const Video second = (as_renditions ? layercast::as_renditions(scenario) : scenario).video;
+  scenario.video.streams.emplace_back(second.streams.front()).first = second.layers();
+  for (std::size_t row = second.sizes.size(); LayerSizes & sizes : scenario.video.sizes) {
+    for (const std::uint32_t bytes : second.sizes[--row]) sizes.push_back(bytes - bytes / 3);
+  }
+  for (Group twin : std::vector(scenario.groups)) {
+    twin.name += "/second";
+    twin.stream = 1;
+    twin.first_phone = scenario.phones();
+    scenario.groups.push_back(twin);
+  }
+  Coding& coding = scenario.coding;
+  std::ranges::copy(std::vector(coding.density), std::back_inserter(coding.density));
+  std::ranges::copy(std::vector(coding.modes), std::back_inserter(coding.modes));
   return scenario;
 }
 
@@ -235,7 +253,7 @@ Scenario few_bad_phases_scenario(std::uint64_t seed) {
   if (seed % 2 == 0) {
     scenario.protect = Protect::kGroup;
     scenario.shed_peaks = true;
-    scenario.video.variation = 0.02;
+    scenario.video.streams[0].variation = 0.02;
   }
   return scenario;
 }

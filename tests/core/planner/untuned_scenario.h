@@ -21,6 +21,10 @@ Scenario peaky_scenario(std::uint64_t seed);
 // Each is as large as a layer with all below it.
 Scenario as_renditions(Scenario scenario);
 
+// With a second camera, whose sizes are the first's from the end, and smaller. Each group has a
+// twin that watches it.
+Scenario with_second_camera(Scenario scenario, bool as_renditions);
+
 // Steps of `step_ms` or a periodic trace that go into a segment evenly, so that each phone meets
 // every segment in the same way.
 Scenario in_step_scenario(std::uint64_t seed);

@@ -131,9 +131,9 @@ TEST(RunSettings, KeepTheirDealUnlessItCannotBeOne) {
 TEST(RunSettings, NameTheVideoFilesWithoutOpeningThem) {
   RunSettings settings = elaborate_settings();
   settings.scenario.video = {.sizes = {{1, 2, 3, 4}, {5, 0, 7, 8}},
-                             .files = "/no/{segment}-{layer}"};
+                             .streams = {{.files = "/no/{segment}-{layer}"}}};
   const Video video = parse_run_settings(serialize(settings)).scenario.video;
-  EXPECT_EQ(video.files, settings.scenario.video.files);
+  EXPECT_EQ(video.streams[0].files, settings.scenario.video.streams[0].files);
   EXPECT_EQ(video.sizes, settings.scenario.video.sizes);
 }
 

@@ -26,7 +26,7 @@ TEST(Source, TheBitrateIsOfTheRowsThatAreSentAndFollowsTheSegmentsLength) {
 }
 
 TEST(Source, VariationFillsItsRangeAndMovesEachLayerAlone) {
-  const Scenario scenario{.video = {.sizes = {{1000, 1000}}, .variation = 0.25}};
+  const Scenario scenario{.video = {.sizes = {{1000, 1000}}, .streams = {{.variation = 0.25}}}};
   std::vector<std::uint32_t> sizes;
   int base_larger = 0;
   for (std::uint32_t segment = 0; segment < 5000; ++segment) {

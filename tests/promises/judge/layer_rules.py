@@ -60,12 +60,13 @@ class LayerSample:
             for layer, stated, packet_bytes in heard.checksums
         }
         for claim in self._claims:
+            before = self._run.settings.home_of(claim.phone).layers_before
             for layer, decoded in enumerate(self._decode(program, claim), start=1):
                 source = self._run.settings.source_file(claim.segment, layer)
                 if source:
                     is_true = decoded == source.read_bytes()
-                elif (claim.segment, layer) in aired:
-                    stated, size = aired[claim.segment, layer]
+                elif (claim.segment, before + layer) in aired:
+                    stated, size = aired[claim.segment, before + layer]
                     is_true = decoded is not None and layer_checksum(decoded, size) == stated
                 else:
                     continue

@@ -56,11 +56,11 @@ TEST(RareMisses, APeakCostsWhatAPlanMayLetItAndNothingWhereTheLargestFits) {
   };
   Scenario scenario = scenario_with(IndependentLoss{});
   scenario.segments = 1000;
-  scenario.video.variation = 0.9;
+  scenario.video.streams[0].variation = 0.9;
   EXPECT_NEAR(peak_of(scenario), 1 - scenario.plan_for, 1e-9);
   scenario.shed_peaks = true;
   EXPECT_EQ(peak_of(scenario), 1);
-  scenario.video.variation = 0.1;
+  scenario.video.streams[0].variation = 0.1;
   EXPECT_LT(peak_of(scenario), 1e-6);
 }
 

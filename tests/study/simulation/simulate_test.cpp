@@ -82,7 +82,7 @@ TEST_F(SimulateTest, AReplayGoesWithoutTheSlotsThatThePhoneLacked) {
 
 TEST_F(SimulateTest, AVideoFileThatHasGoneStopsEveryThreadWithItsError) {
   RunSettings settings = one_host(1000, 2);
-  settings.scenario.video.files = directory / "{segment}-{layer}.bin";
+  settings.scenario.video.streams[0].files = directory / "{segment}-{layer}.bin";
   settings.scenario.video.sizes = {{1000, 2000}, {1000, 2000}};
   write_file(directory / "0-1.bin", std::string(1000, 'a'));
   write_file(directory / "0-2.bin", std::string(2000, 'b'));

@@ -102,17 +102,20 @@ std::set<std::uint32_t> candidates_for_dearest(const Planner& planner) {
   };
   const Scenario& scenario = planner.scenario();
   const PlannedRun& run = planner.memory().run();
-  std::set<std::size_t> tops{scenario.video.layers()};
-  for (const Group& group : scenario.groups) tops.insert(group.target_layer);
+  const Video& video = scenario.video;
+  std::set<std::size_t> tops;
+  for (const Group& group : scenario.groups)
+    tops.insert({scenario.target_in_plan(group), scenario.ladder_of(group).end});
   std::map<std::pair<std::size_t, int>, Largest> largest;
   for (std::size_t index = 0; index < run.classes().size(); ++index) {
     const SizeClass& alike = run.classes()[index];
     double bytes = 0;
     double squares = 0;
     for (std::size_t layer = 0; layer < alike.sizes.size(); ++layer) {
-      const double size = layer < run.split(index).top ? alike.sizes[layer] : 0;
-      // A phone decodes one rendition, and none below it.
-      if (scenario.video.renditions) bytes = squares = 0;
+      const double size = run.split(index).sent[layer] ? alike.sizes[layer] : 0;
+      // A phone decodes one stream, and of renditions only one.
+      const VideoStream& stream = video.streams[video.stream_of(layer)];
+      if (stream.renditions || layer == stream.first) bytes = squares = 0;
       bytes += size;
       squares += size * size;
       if (!tops.contains(layer + 1)) continue;

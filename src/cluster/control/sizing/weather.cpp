@@ -87,8 +87,8 @@ std::set<std::uint32_t> largest_in_each_weather(const Planner& planner) {
   for (std::size_t index = 0; index < run.classes().size(); ++index) {
     const LayerSizes& sizes = run.classes()[index].sizes;
     double& load = loads[sizes];
-    for (std::size_t layer = 0; layer < run.split(index).top; ++layer)
-      load += std::pow(sizes[layer], 2);
+    for (std::size_t layer = 0; layer < sizes.size(); ++layer)
+      load += run.split(index).sent[layer] ? std::pow(sizes[layer], 2) : 0;
   }
 
   CrowdChannel channel(scenario);

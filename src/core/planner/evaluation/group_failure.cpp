@@ -240,6 +240,7 @@ GroupFailure measure_group_failure(const Scenario& scenario, const PlannedRun& r
   constexpr std::size_t kPicks = 4;
   constexpr double kLongMemory = 0.01;
   const std::uint32_t target = group.target_layer;
+  const std::uint32_t in_plan = scenario.target_in_plan(group);
   const Timeline timeline = run.policy().timeline();
   const bool has_fades =
       group.loss.group_fades || group.loss.cell_fades ||
@@ -247,7 +248,7 @@ GroupFailure measure_group_failure(const Scenario& scenario, const PlannedRun& r
   std::map<std::size_t, double> weights;
   double sent = 0;
   for (const Pick& pick : run.picks(kPicks, 0)) {
-    if (run.is_steady() || !has_fades || run.split(pick.index).top < target) continue;
+    if (run.is_steady() || !has_fades || !run.split(pick.index).sends(in_plan)) continue;
     weights[pick.index] += pick.weight;
     sent += pick.weight;
   }
@@ -260,7 +261,7 @@ GroupFailure measure_group_failure(const Scenario& scenario, const PlannedRun& r
   double least = weights.empty() ? 0 : 1;
   const double worst_over_mean = mean > kLeastChance ? worst / mean : 1;
   for (const auto& [index, weight] : weights) {
-    const Broadcast broadcast = run.broadcast(index);
+    const Broadcast broadcast = run.broadcast(index, group.stream);
     const double its_mean = 1 - reach_over(broadcast, group.loss, 0, group.coverage, target,
                                            Precision::for_groups_of(scenario, 4))
                                     .chance.back();
@@ -278,7 +279,8 @@ GroupFailure measure_group_failure(const Scenario& scenario, const PlannedRun& r
   // The run's mean is from a sample, which may have met no fade.
   mean = std::max({mean, least, in_clumps});
   GroupFailure failure = measure_group_failure(
-      scenario, timeline, run.broadcast(run.typical(target, 0.25)), group, mean, worst);
+      scenario, timeline, run.broadcast(run.typical(in_plan, 0.25), group.stream), group, mean,
+      worst);
   if (all <= kLeastChance || mean <= kLeastChance) return failure;
   failure.repeat.next = std::max(failure.repeat.next, repeated / std::max(all, mean));
   double in_typical_clumps = 0;

@@ -205,23 +205,31 @@ bool is_decided(std::span<const Point> points, double chance) {
 
 }  // namespace
 
-PlacedSegment::PlacedSegment(const Allocation& allocation, Streams streams)
-    : layers(place(allocation)), are_renditions(streams == Streams::kApart) {
-  if (is_empty(layers.front())) headers = header_layers(layers);
+PlacedSegment::PlacedSegment(const Allocation& allocation) : layers(place(allocation)) {
+  if (std::ranges::any_of(layers, is_empty)) headers = header_layers(layers);
 }
 
-Broadcast::Broadcast(const Timeline& timeline, const Allocation& allocation, Streams streams)
-    : PlacedSegment(allocation, streams) {
+Broadcast::Broadcast(UsedSlots used, const Allocation& allocation, std::optional<Ladder> ladder)
+    : PlacedSegment(allocation),
+      slots(std::move(used)),
+      are_renditions(ladder && ladder->renditions) {
+  if (!ladder) return;
+  layers.erase(layers.begin() + ladder->end, layers.end());
+  layers.erase(layers.begin(), layers.begin() + ladder->first);
+}
+
+Broadcast::Broadcast(const Timeline& timeline, const Allocation& allocation,
+                     std::optional<Ladder> ladder)
+    : Broadcast(UsedSlots(), allocation, ladder) {
   for (std::uint32_t slot = 0; slot < allocation.schedule.size(); ++slot) {
     if (allocation.schedule[slot] > 0) slots.add(timeline, slot);
   }
 }
 
-std::span<const PlacedLayer> PlacedSegment::needed_for(std::uint32_t target,
-                                                       const LossModel& loss) const {
-  const auto wanted = std::span(layers).first(target);
-  if (are_renditions && target > 0) return wanted.last(1);
-  if (target == 0 || !std::ranges::all_of(wanted, is_empty)) return wanted;
+std::span<const PlacedLayer> PlacedSegment::needed_in(std::size_t first, std::size_t end,
+                                                      const LossModel& loss) const {
+  const auto wanted = std::span(layers).first(end).subspan(first);
+  if (wanted.empty() || !std::ranges::all_of(wanted, is_empty)) return wanted;
   const auto all_lost = [&](const PlacedLayer& layer) {
     return whole_power(mean_loss(in_mode(loss, layer.allocation.mode), 1), layer.slots.size());
   };
@@ -229,23 +237,24 @@ std::span<const PlacedLayer> PlacedSegment::needed_for(std::uint32_t target,
 }
 
 std::span<const PlacedLayer> needed_by(const Promise& promise, const PlacedSegment& segment) {
-  if (promise.first == 0)
-    return segment.needed_for(promise.end, *promise.phones.front().phone.loss);
-  return std::span(segment.layers).subspan(promise.first, promise.end - promise.first);
+  return segment.needed_in(promise.first, promise.end, *promise.phones.front().phone.loss);
 }
 
 bool PlacedSegment::has_other_headers(std::span<const PlacedLayer> needed) const {
-  return headers.size() > 1 && needed.data() != layers.data();
+  return headers.size() > 1 && std::ranges::any_of(headers, [&](const PlacedLayer& one) {
+           return &one == needed.data();
+         });
 }
 
 double Reach::variance_over_phones() const {
   return std::max(square - whole_power(1 - chance.back(), 2), 0.0);
 }
 
-double Reach::mean_kbps(const Scenario& scenario, const LayerSizes& sizes) const {
-  std::vector<double> gains(sizes.begin(), sizes.end());
-  if (scenario.video.renditions)
-    std::adjacent_difference(gains.begin(), gains.end(), gains.begin());
+double Reach::mean_kbps(const Scenario& scenario, const Group& group,
+                        const LayerSizes& sizes) const {
+  const Ladder ladder = scenario.ladder_of(group);
+  std::vector<double> gains(sizes.begin() + ladder.first, sizes.begin() + ladder.end);
+  if (ladder.renditions) std::adjacent_difference(gains.begin(), gains.end(), gains.begin());
   return std::inner_product(gains.begin(), gains.end(), chance.begin() + 1, 0.0) * 8 /
          scenario.segment_ms;
 }

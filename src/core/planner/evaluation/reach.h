@@ -13,32 +13,37 @@ namespace layercast::inline planner {
 
 // An allocation as phones meet it.
 struct PlacedSegment {
-  explicit PlacedSegment(const Allocation& allocation, Streams streams = Streams::kLayered);
+  explicit PlacedSegment(const Allocation& allocation);
 
-  // The layers that a phone must decode to report `target`. If they are all empty, it must still
-  // hear a header to know that, which is like a layer of one packet that any packet gives. Of
-  // several modes, this takes the one in which it is likeliest to hear one.
-  std::span<const PlacedLayer> needed_for(std::uint32_t target, const LossModel& loss) const;
+  // What a phone must decode to report these layers. If they are all empty, it must still hear a
+  // header to know that, which is like a layer of one packet that any packet gives. Of several
+  // modes, this takes the one in which it is likeliest to hear one.
+  std::span<const PlacedLayer> needed_in(std::size_t first, std::size_t end,
+                                         const LossModel& loss) const;
   // Whether `needed` is headers, and a phone may also hear one in another mode.
   bool has_other_headers(std::span<const PlacedLayer> needed) const;
 
   std::vector<PlacedLayer> layers;
-  std::vector<PlacedLayer> headers;  // For each mode that is sent, if the base is empty.
-  bool are_renditions;
+  std::vector<PlacedLayer> headers;  // For each mode that is sent, if a layer is empty.
 };
 
 // The layers that the promise rests on.
 std::span<const PlacedLayer> needed_by(const Promise& promise, const PlacedSegment& segment);
 
-// A placed segment, with the times of its slots.
+// A placed segment as the phones of one stream meet it, with the times of its slots. `layers` are
+// only that stream's. Without a ladder, all layers are one stream.
 struct Broadcast : PlacedSegment {
   Broadcast(const Timeline& timeline, const Allocation& allocation,
-            Streams streams = Streams::kLayered);
+            std::optional<Ladder> ladder = {});
   // The schedule counts those slots.
-  Broadcast(UsedSlots used, const Allocation& allocation, Streams streams = Streams::kLayered)
-      : PlacedSegment(allocation, streams), slots(std::move(used)) {}
+  Broadcast(UsedSlots used, const Allocation& allocation, std::optional<Ladder> ladder = {});
+
+  std::span<const PlacedLayer> needed_for(std::uint32_t target, const LossModel& loss) const {
+    return needed_in(are_renditions && target > 0 ? target - 1 : 0, target, loss);
+  }
 
   UsedSlots slots;
+  bool are_renditions;
 };
 
 // The chance of getting each layer and all below it. Entry 0, for no layer, is 1.
@@ -51,7 +56,7 @@ struct Reach {
 
   // Of that chance, from one phone to the next.
   double variance_over_phones() const;
-  double mean_kbps(const Scenario& scenario, const LayerSizes& sizes) const;
+  double mean_kbps(const Scenario& scenario, const Group& group, const LayerSizes& sizes) const;
 };
 
 // How much work goes into a prediction.

@@ -45,7 +45,7 @@ class PlacedRun {
     // Headers in the other modes were not counted.
     for (std::size_t index = 0; index < cases.size() && found.certainty == Certainty::kExact;
          ++index) {
-      if (promise.first == 0 && placed(index)->has_other_headers(cases.needed(index).layers))
+      if (placed(index)->has_other_headers(cases.needed(index).layers))
         found.certainty = Certainty::kBound;
     }
     return found.plus(known);
@@ -64,7 +64,7 @@ class PlacedRun {
     const LossModel& loss = *promise.phones.front().phone.loss;
     std::vector<double> lost(run_.classes().size());
     for (std::size_t index = 0; index < lost.size(); ++index) {
-      if (run_.split(index).top >= promise.end && loss.corrupt == 0) continue;
+      if (run_.split(index).sends(promise.end) && loss.corrupt == 0) continue;
       const std::shared_ptr<const PlacedSegment> segment = placed(index);
       const std::span<const PlacedLayer> needed = needed_by(promise, *segment);
       lost[index] = std::ranges::any_of(needed, is_shed) ? 1 : chance_spoiled(loss, needed);

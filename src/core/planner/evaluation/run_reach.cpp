@@ -66,25 +66,28 @@ class Mix {
 };
 
 // What a phone that loses nothing plays.
-double bytes_sent(const PlannedRun& run, std::size_t index) {
-  const auto sizes = std::span(run.classes()[index].sizes).first(run.split(index).top);
-  if (run.policy().problem().streams() == Streams::kLayered)
-    return std::accumulate(sizes.begin(), sizes.end(), 0.0);
-  double best = 0;
-  for (std::size_t stream = 0; stream < sizes.size(); ++stream)
-    best = run.split(index).packets[stream] > 0 ? sizes[stream] : best;
-  return best;
+double bytes_sent(const PlannedRun& run, std::size_t index, const Ladder& ladder) {
+  const Split& split = run.split(index);
+  double bytes = 0;
+  for (std::size_t layer = ladder.first; layer < ladder.end && split.sent[layer]; ++layer) {
+    if (split.packets[layer] > 0)
+      bytes = (ladder.renditions ? 0 : bytes) + run.classes()[index].sizes[layer];
+  }
+  return bytes;
 }
 
 }  // namespace
 
-RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks,
-                      const LossModel& loss, double coverage, std::uint32_t target) {
-  const bool are_apart = run.policy().problem().streams() == Streams::kApart;
+RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks, const Group& group,
+                      double coverage, std::uint32_t target) {
+  const LossModel& loss = group.loss;
+  const Ladder ladder = run.policy().problem().ladders()[group.stream];
+  const bool are_apart = ladder.renditions;
+  const std::size_t end = ladder.in_plan(target);
   // What is sent is known, so only what is lost of that is sampled.
-  RunReach reach{1 - run.shed_share(target)};
+  RunReach reach{1 - run.shed_share(end)};
   for (std::size_t index = 0; index < run.classes().size(); ++index)
-    reach.bytes += run.classes()[index].share * bytes_sent(run, index);
+    reach.bytes += run.classes()[index].share * bytes_sent(run, index, ladder);
 
   const auto take = [&](Mix& mix, const PlacedPick& pick, std::size_t key, double weight,
                         RunReach& lost) {
@@ -97,21 +100,22 @@ RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks,
     PerLane<float> fails{};
     PerLane<float> played{};
     PerLane<float> off_target{};
-    for (std::size_t layer = 0; layer < run.split(pick.index).top; ++layer) {
+    for (std::size_t layer = ladder.first; layer < ladder.end && run.split(pick.index).sent[layer];
+         ++layer) {
       if (are_apart) fails = {};
       fail(pick.segment->layers[layer], fails);
       for (std::size_t path = 0; path < kLanes; ++path)
         played[path] += (1 - fails[path]) * (sizes[layer] - (are_apart ? played[path] : 0));
-      if (are_apart && layer >= target)
+      if (are_apart && layer >= end)
         std::ranges::transform(off_target, fails, off_target.begin(), std::multiplies());
-      if (layer + 1 != target) continue;
+      if (layer + 1 != end) continue;
       off_target = fails;
-      const std::span<const PlacedLayer> needed = pick.segment->needed_for(target, loss);
-      if (!pick.segment->are_renditions && needed.data() != pick.segment->layers.data())
+      const std::span<const PlacedLayer> needed = pick.segment->needed_in(ladder.first, end, loss);
+      if (!are_apart && needed.data() != &pick.segment->layers[ladder.first])
         fail(needed.front(), off_target);
     }
     lost.on_target += weight * mix.sum_of(off_target);
-    lost.bytes += weight * (bytes_sent(run, pick.index) * mix.share() - mix.sum_of(played));
+    lost.bytes += weight * (bytes_sent(run, pick.index, ladder) * mix.share() - mix.sum_of(played));
   };
 
   // The mixes take the picks in turn. Where there are many, several meet the same pick.
@@ -142,7 +146,7 @@ double sample_kbps(const Scenario& scenario, const PlannedRun& run, std::size_t 
   std::vector<double> bytes(scenario.groups.size());
   in_parallel(bytes.size(), threads_for(run.block().size()), [&](std::size_t index) {
     const Group& group = scenario.groups[index];
-    bytes[index] = group.phones * sample_reach(run, placed, group.loss, 1, 0).bytes;
+    bytes[index] = group.phones * sample_reach(run, placed, group, 1, 0).bytes;
   });
   return std::accumulate(bytes.begin(), bytes.end(), 0.0) / scenario.phones() * 8 /
          scenario.segment_ms;

@@ -126,7 +126,7 @@ class OfferSearch {
 
   // With constant sizes a cap is only a smaller video, which has an offer of its own.
   bool fits_when_capped() const {
-    if (scenario_.video.capped || !scenario_.video.files.empty() || has_own_packets_ ||
+    if (scenario_.video.capped || scenario_.video.has_files() || has_own_packets_ ||
         memory_.problem().classes().size() == 1)
       return false;
     Scenario changed = scenario_;

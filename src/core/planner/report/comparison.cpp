@@ -26,7 +26,7 @@ struct Contest {
         layered(planner.memory().search().budgets.own()),
         min_slots(planner.memory().search().min_slots()),
         fixed(planner.memory().fixed_spread()),
-        overhead(scenario.video.renditions ? 0 : scenario.video.layering_overhead) {
+        overhead(scenario.video.has_only_renditions() ? 0 : scenario.video.layering_overhead) {
     // All send the same video: the one that the plan's cap leaves.
     given.video.capped = false;
     given.coding.packets.clear();
@@ -36,10 +36,15 @@ struct Contest {
   // For each layer, a stream that looks as good as it does with all below it, times `factor`.
   Scenario with_streams(double factor) const {
     Scenario changed = scenario;
-    changed.video = {};
+    changed.video = {.streams = {}};
+    for (const VideoStream& stream : scenario.video.streams)
+      changed.video.streams.push_back({.first = stream.first});
     for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
       LayerSizes& sizes = changed.video.sizes.emplace_back(layer_sizes(scenario, segment));
-      if (!scenario.video.renditions) std::partial_sum(sizes.begin(), sizes.end(), sizes.begin());
+      for (const Ladder& ladder : scenario.video.ladders()) {
+        const std::span own = ladder.part_of(sizes);
+        if (!ladder.renditions) std::partial_sum(own.begin(), own.end(), own.begin());
+      }
       for (std::uint32_t& bytes : sizes)
         bytes = static_cast<std::uint32_t>(std::ceil(bytes * factor));
     }
@@ -79,7 +84,7 @@ double largest_factor(const Policy& policy, std::uint32_t budget, double least, 
   const Policy at_budget = policy.at_budget(budget);
   return largest_for_which(least, most, kHalvings, [&](double factor) {
     const Scenario scaled = scenario_at(factor);
-    const Problem problem(scaled, policy.problem().streams());
+    const Problem problem(scaled);
     return seems_enough(at_budget.for_problem(problem).for_neediest());
   });
 }
@@ -96,23 +101,33 @@ std::optional<double> overhead_of_largest(const Problem& problem,
 Comparison stream_row(const Contest& contest, bool is_block_fec) {
   constexpr double kLeastShare = 1e-3;
   constexpr std::int64_t kSteps = 512;
-  const std::uint32_t top =
-      std::ranges::max(contest.scenario.groups, {}, &Group::target_layer).target_layer;
-  const auto stream_of = [&](std::size_t layers, double share) {
+  // For each of the scenario's streams.
+  const std::vector<Ladder> ladders = contest.scenario.video.ladders();
+  std::vector<std::uint32_t> tops(ladders.size());
+  for (const Group& group : contest.scenario.groups)
+    tops[group.stream] = std::max(tops[group.stream], contest.scenario.target_in_plan(group));
+  const auto stream_of = [&](bool is_whole, double share) {
     Scenario scenario = contest.with_streams(share / (1 + contest.overhead));
-    for (LayerSizes& sizes : scenario.video.sizes) sizes = {layers == 0 ? 0 : sizes[layers - 1]};
+    for (LayerSizes& sizes : scenario.video.sizes) {
+      LayerSizes best;
+      for (const Ladder& ladder : ladders) {
+        const std::uint32_t layer = is_whole ? ladder.end : tops[best.size()];
+        best.push_back(layer == 0 ? 0 : sizes[layer - 1]);
+      }
+      sizes = best;
+    }
+    for (std::uint32_t first = 0; VideoStream & stream : scenario.video.streams)
+      stream.first = first++;
     for (Group& group : scenario.groups) group.target_layer = std::min(group.target_layer, 1U);
     // The user's choices for the layers say nothing of one stream.
     scenario.coding.modes.clear();
     return scenario;
   };
-  Planner::Memory promised(stream_of(top, 1), contest.fixed, "");
+  Planner::Memory promised(stream_of(false, 1), contest.fixed, "");
   const Planner::Memory::Budgets budgets = promised.budgets();
   const SmallestBudget smallest = contest.taken({budgets.own(), budgets.least()});
 
-  const auto cut_to = [&](double share) {
-    return stream_of(contest.scenario.video.layers(), share);
-  };
+  const auto cut_to = [&](double share) { return stream_of(true, share); };
   const double hoped = smallest.slots() ? largest_factor(smallest.policy, contest.scenario.budget,
                                                          kLeastShare, 1, cut_to)
                                         : 0;
@@ -135,7 +150,8 @@ Comparison stream_row(const Contest& contest, bool is_block_fec) {
   const std::optional<CertifiedRun> found = certified(policy_for(sent), Effort::kUsual);
   Comparison row = contest.row(is_block_fec ? "block-fec" : "one-stream", promised.min_slots(),
                                found ? found->policy() : policy_for(sent), 1 + contest.overhead);
-  if (top > 0 && row.min_budget.value_or(~0U) > contest.scenario.budget) row.worst_success = 0;
+  if (std::ranges::max(tops) > 0 && row.min_budget.value_or(~0U) > contest.scenario.budget)
+    row.worst_success = 0;
   if (is_block_fec)
     row.overhead = overhead_of_largest(budgets.least().policy.problem(), row.min_budget);
   return row;
@@ -200,9 +216,13 @@ Comparison richest_row(const Contest& contest, const std::string& name,
 
 Comparison simulcast(const Contest& contest) {
   constexpr double kMostOverhead = 10;
-  const auto streams_at = [&](double factor) { return contest.with_streams(factor); };
+  const auto streams_at = [&](double factor) {
+    Scenario changed = contest.with_streams(factor);
+    for (VideoStream& stream : changed.video.streams) stream.renditions = true;
+    return changed;
+  };
   const Scenario streams = streams_at(1 / (1 + contest.overhead));
-  const Problem problem(streams, Streams::kApart);
+  const Problem problem(streams);
   const std::vector<SmallestBudget> ways =
       smallest_budgets(problem, {contest.fixed, streams.shed_peaks});
   Comparison row = richest_row(contest, "simulcast", ways, 1 + contest.overhead);
@@ -218,9 +238,12 @@ Comparison simulcast(const Contest& contest) {
 Scenario as_layers(const Contest& contest, double factor) {
   Scenario changed = contest.with_streams(factor);
   for (LayerSizes& sizes : changed.video.sizes) {
-    std::partial_sum(sizes.begin(), sizes.end(), sizes.begin(),
-                     [](std::uint32_t below, std::uint32_t own) { return std::max(below, own); });
-    std::adjacent_difference(sizes.begin(), sizes.end(), sizes.begin());
+    for (const Ladder& ladder : contest.scenario.video.ladders()) {
+      const std::span its = ladder.part_of(sizes);
+      std::partial_sum(its.begin(), its.end(), its.begin(),
+                       [](std::uint32_t below, std::uint32_t own) { return std::max(below, own); });
+      std::adjacent_difference(its.begin(), its.end(), its.begin());
+    }
   }
   return changed;
 }
@@ -241,7 +264,8 @@ Comparison layers_for_renditions(const Contest& contest) {
 }
 
 Comparison other_encoding(const Contest& contest) {
-  return contest.scenario.video.renditions ? layers_for_renditions(contest) : simulcast(contest);
+  return contest.scenario.video.has_only_renditions() ? layers_for_renditions(contest)
+                                                      : simulcast(contest);
 }
 
 Comparison planned(const std::string& name, const Planner& planner) {
@@ -275,7 +299,7 @@ std::vector<Comparison> compare(const Planner& planner, const Assessment& assess
   rows.front() = {"layered", assessment.min_budget, truth ? truth->mean_kbps : assessment.mean_kbps,
                   least_success(contest.scenario, truth ? truth->groups : assessment.groups)};
   if (contest.given.video.cap) rows.front().min_budget = planner.memory().min_slots();
-  if (contest.scenario.video.renditions) rows.front().name = "renditions";
+  if (contest.scenario.video.has_only_renditions()) rows.front().name = "renditions";
   progress(kTask, 0, 1);
   in_parallel(kRivals.size(),
               threads_for(std::max(contest.scenario.budget, 2 * assessment.min_budget.value_or(0))),

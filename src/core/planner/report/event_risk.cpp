@@ -65,14 +65,14 @@ class EventRisk {
       failure.mean += misses(spell) / scenario_.segments;
       failure.worst += spell.worst * spell.segments.count() / scenario_.segments;
     }
-    failure.shed = run_.shed_share(scenario_.groups[group].target_layer);
+    failure.shed = run_.shed_share(scenario_.target_in_plan(scenario_.groups[group]));
     const double risk = run_risk(scenario_, scenario_.groups[group], failure);
     return std::max(risk - prediction_.groups[group].risk, 0.0);
   }
 
  private:
   Spell chances_of(std::size_t row, std::size_t group) const {
-    const double shed = run_.shed_share(scenario_.groups[group].target_layer);
+    const double shed = run_.shed_share(scenario_.target_in_plan(scenario_.groups[group]));
     return {failure_when_sent(prediction_.groups[row].mean_success, shed),
             failure_when_sent(prediction_.groups[row].worst_success, shed)};
   }
@@ -83,7 +83,8 @@ class EventRisk {
     const EventChannel& channel = predicted_[index];
     const Spell spell = chances_of(scenario_.groups.size() + index, channel.group);
     Group group = scenario_.groups[channel.group];
-    const Broadcast broadcast = run_.broadcast(run_.typical(group.target_layer));
+    const Broadcast broadcast =
+        run_.broadcast(run_.typical(scenario_.target_in_plan(group)), group.stream);
     const auto measure = [&](const LossModel& loss) {
       group.loss = loss;
       return measure_group_failure(scenario_, run_.policy().timeline(), broadcast, group,

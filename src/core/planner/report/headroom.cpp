@@ -228,9 +228,12 @@ std::vector<Headroom> headroom_by(const Scenario& scenario, std::size_t slots,
   return headrooms;
 }
 
-PromiseCheck check_of(const Scenario& scenario, Broadcast sent) {
-  return [&scenario, broadcast = std::move(sent)](const Group& group) {
-    return keeps_promise(scenario, broadcast, group);
+PromiseCheck check_of(const Scenario& scenario, const Allocation& allocation) {
+  std::vector<Broadcast> sent;
+  for (const Ladder& ladder : scenario.video.ladders())
+    sent.emplace_back(scenario.timeline(), allocation, ladder);
+  return [&scenario, streams = std::move(sent)](const Group& group) {
+    return keeps_promise(scenario, streams[group.stream], group);
   };
 }
 
@@ -248,22 +251,20 @@ PromiseCheck promise_check(const Planner& planner) {
   const PlannedRun& run = planner.memory().run();
   if (run.is_steady()) {
     const LayerSizes& sizes = run.classes().front().sizes;
-    return check_of(scenario, Broadcast(scenario.timeline(), planner.memory().allocation(sizes),
-                                        streams_of(scenario)));
+    return check_of(scenario, planner.memory().allocation(sizes));
   }
   const auto strata =
       std::make_shared<const PlannedRun>(run.policy(), run.policy().tables->strata());
   std::vector<PlacedPick> placed =
       strata->placed_picks(picks_for_each_group(scenario, run, kPicks));
   return [&scenario, strata, picks = std::move(placed)](const Group& group) {
-    return sample_reach(*strata, picks, group.loss, group.coverage, group.target_layer).on_target >=
-           scenario.promise;
+    return sample_reach(*strata, picks, group).on_target >= scenario.promise;
   };
 }
 
 std::vector<Headroom> headroom(const Scenario& scenario, const Allocation& allocation) {
-  const Broadcast broadcast(scenario.timeline(), allocation, streams_of(scenario));
-  return headroom_by(scenario, broadcast.slots.size(), check_of(scenario, broadcast));
+  const std::size_t used = allocation.schedule.size() - std::ranges::count(allocation.schedule, 0);
+  return headroom_by(scenario, used, check_of(scenario, allocation));
 }
 
 std::vector<Headroom> headroom(const Planner& planner) {
@@ -271,14 +272,14 @@ std::vector<Headroom> headroom(const Planner& planner) {
                      promise_check(planner));
 }
 
-std::vector<QualityAtLoss> quality_by_loss(const Scenario& scenario, const LossModel& model,
+std::vector<QualityAtLoss> quality_by_loss(const Scenario& scenario, const Group& group,
                                            const Allocation& allocation,
                                            std::span<const double> losses) {
-  const Broadcast broadcast(scenario.timeline(), allocation, streams_of(scenario));
+  const Broadcast broadcast(scenario.timeline(), allocation, scenario.ladder_of(group));
   const Sampling sampling = sampling_for_curves(scenario);
   std::vector<QualityAtLoss> curve;
   for (const double loss : losses) {
-    if (const std::optional<LossModel> changed = with_mean_loss(model, loss)) {
+    if (const std::optional<LossModel> changed = with_mean_loss(group.loss, loss)) {
       curve.push_back(
           {loss, reach_at(broadcast, {&*changed, 0.5}, broadcast.layers.size(), sampling)});
     }
@@ -286,10 +287,10 @@ std::vector<QualityAtLoss> quality_by_loss(const Scenario& scenario, const LossM
   return curve;
 }
 
-Reach quality_at_sinr(const Scenario& scenario, const LossModel& model,
-                      const Allocation& allocation, double sinr_db) {
-  const Broadcast broadcast(scenario.timeline(), allocation, streams_of(scenario));
-  const LossModel seat = at_sinr(model, sinr_db);
+Reach quality_at_sinr(const Scenario& scenario, const Group& group, const Allocation& allocation,
+                      double sinr_db) {
+  const Broadcast broadcast(scenario.timeline(), allocation, scenario.ladder_of(group));
+  const LossModel seat = at_sinr(group.loss, sinr_db);
   return reach_at(broadcast, {&seat, 0.5}, broadcast.layers.size(), sampling_for_curves(scenario));
 }
 

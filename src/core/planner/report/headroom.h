@@ -50,14 +50,14 @@ struct QualityAtLoss {
   Reach reach;  // Its mean_kbps() gives the bitrate.
 };
 
-// For a phone with this kind of channel, at each of `losses` that its own process can have.
-std::vector<QualityAtLoss> quality_by_loss(const Scenario& scenario, const LossModel& model,
+// For a phone with the group's kind of channel, at each of `losses` that its own process can have.
+std::vector<QualityAtLoss> quality_by_loss(const Scenario& scenario, const Group& group,
                                            const Allocation& allocation,
                                            std::span<const double> losses);
 
-// For a seat of this channel, which must have `sinr_db`, at that mean.
-Reach quality_at_sinr(const Scenario& scenario, const LossModel& model,
-                      const Allocation& allocation, double sinr_db);
+// For a seat of the group, which must have `sinr_db`, at that mean.
+Reach quality_at_sinr(const Scenario& scenario, const Group& group, const Allocation& allocation,
+                      double sinr_db);
 
 // The same channel, with all seats at that mean.
 LossModel at_sinr(LossModel model, double sinr_db);

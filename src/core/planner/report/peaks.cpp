@@ -32,18 +32,18 @@ Peaks peaks_of(const Planner& planner) {
     peaks.guard =
         decision.policy.each_segment ? std::ranges::max(tables.allowed()) : decision.policy.guard;
 
-  std::map<LayerSizes, std::size_t> tops;
+  std::map<LayerSizes, const Split*> splits;
   for (std::size_t index = 0; index < run.classes().size(); ++index)
-    tops[run.classes()[index].sizes] = run.split(index).top;
+    splits[run.classes()[index].sizes] = &run.split(index);
   const double most = std::max(tables.need(tables.strata().front().sizes), 1.0);
   const double scale = decision.peak_budget ? *decision.peak_budget / most : 1;
   for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
     const LayerSizes sizes = layer_sizes(scenario, segment);
     peaks.needs.push_back(std::lround(scale * tables.need(sizes)));
-    const std::size_t top = tops.at(sizes);
+    const Split& split = *splits.at(sizes);
     for (std::size_t group = 0; group < peaks.shed.size(); ++group) {
       std::vector<Range>& stretches = peaks.shed[group].stretches;
-      if (top >= scenario.groups[group].target_layer) continue;
+      if (split.sends(scenario.target_in_plan(scenario.groups[group]))) continue;
       if (stretches.empty() || stretches.back().end != segment)
         stretches.push_back({segment, segment});
       ++stretches.back().end;
@@ -69,15 +69,14 @@ std::optional<double> video_headroom(const Planner& planner) {
     }
     const PlannedRun run(policy, strata);
     const auto is_shed = [&](const Group* group) {
-      return run.shed_share(group->target_layer) > 1 - scenario.promise;
+      return run.shed_share(scenario.target_in_plan(*group)) > 1 - scenario.promise;
     };
     if (std::ranges::any_of(groups, is_shed)) return false;
     const std::vector<PlacedPick> picks =
         run.placed_picks(picks_for_each_group(scenario, run, kPicks));
     const auto fallen = std::ranges::find_if(groups, [&](const Group* group) {
       return group->target_layer > 0 &&
-             sample_reach(run, picks, group->loss, group->coverage, group->target_layer).on_target <
-                 scenario.promise;
+             sample_reach(run, picks, *group).on_target < scenario.promise;
     });
     if (fallen != groups.end()) std::iter_swap(groups.begin(), fallen);
     return fallen == groups.end();

@@ -17,7 +17,8 @@ class Means {
   Means(const Scenario& scenario, const PlannedRun& run) : scenario_(scenario), run_(run) {
     constexpr std::size_t kPicks = 512;
     if (run.is_steady()) {
-      broadcast_.emplace(run.broadcast(0));
+      while (streams_.size() < scenario.video.streams.size())
+        streams_.push_back(run.broadcast(0, streams_.size()));
     } else {
       picks_ = run.placed_picks(picks_for_each_group(scenario, run, kPicks));
     }
@@ -27,32 +28,32 @@ class Means {
   GroupPrediction of(const Group& group, double coverage, std::uint32_t top) const {
     constexpr std::size_t kBatches = 24;
     const std::uint32_t target = group.target_layer;
-    if (!broadcast_) {
-      const RunReach reach = sample_reach(run_, picks_, group.loss, coverage, target);
+    if (streams_.empty()) {
+      const RunReach reach = sample_reach(run_, picks_, group, coverage, target);
       return {.mean_success = reach.on_target,
               .mean_certainty = target > 0 ? Certainty::kSampled : Certainty::kExact,
               .mean_kbps = reach.bytes * 8 / scenario_.segment_ms,
               .kbps_certainty = Certainty::kSampled};
     }
-    Reach reach = reach_over(*broadcast_, group.loss, 0, coverage, top,
+    Reach reach = reach_over(streams_[group.stream], group.loss, 0, coverage, top,
                              Precision::for_groups_of(scenario_, kBatches));
     reach.chance.resize(scenario_.video.layers() + 1);
     return {.mean_success = reach.chance[target],
             .mean_certainty = reach.certainty[target],
-            .mean_kbps = reach.mean_kbps(scenario_, run_.classes().front().sizes),
+            .mean_kbps = reach.mean_kbps(scenario_, group, run_.classes().front().sizes),
             .kbps_certainty = std::ranges::max(reach.certainty)};
   }
 
  private:
   const Scenario& scenario_;
   const PlannedRun& run_;
-  std::optional<Broadcast> broadcast_;
+  std::vector<Broadcast> streams_;
   std::vector<PlacedPick> picks_;
 };
 
 void add_risk(const Scenario& scenario, const PlannedRun& run, const Group& group,
               GroupPrediction& prediction) {
-  const double shed = run.shed_share(group.target_layer);
+  const double shed = run.shed_share(scenario.target_in_plan(group));
   const double mean = failure_when_sent(prediction.mean_success, shed);
   const bool all_alike = kinds_of_phone(group.loss, 0, 1).size() == 1;
   GroupFailure failure =
@@ -90,9 +91,10 @@ std::vector<double> successes_when_sent(const Scenario& scenario, const PlannedR
   in_parallel(successes.size(), threads_for(run.block().size()), [&](std::size_t index) {
     const Group& group = scenario.groups[index];
     const double success = means.of(group, group.coverage, group.target_layer).mean_success;
-    successes[index] = run.is_steady()
-                           ? success
-                           : 1 - failure_when_sent(success, run.shed_share(group.target_layer));
+    successes[index] =
+        run.is_steady()
+            ? success
+            : 1 - failure_when_sent(success, run.shed_share(scenario.target_in_plan(group)));
   });
   return successes;
 }
@@ -101,8 +103,7 @@ std::vector<GroupPrediction> predict_worst_phones(const Scenario& scenario, cons
                                                   std::span<const Finding> findings) {
   // Among many phones, a proof that is within the limit will do.
   constexpr std::size_t kFewPhones = 16;
-  const std::vector<Promise> promises =
-      promises_of(scenario, run.policy().problem().streams(), Protect::kWorstPhone);
+  const std::vector<Promise> promises = promises_of(scenario, Protect::kWorstPhone);
   std::vector<Finding> fresh;
   if (findings.empty() || scenario.protect == Protect::kGroup) {
     std::vector<Claim> claims;
@@ -118,7 +119,8 @@ std::vector<GroupPrediction> predict_worst_phones(const Scenario& scenario, cons
     group.worst_success = 1 - findings[index].bound;
     group.worst_certainty = findings[index].certainty;
     // A promise does not count on the higher renditions.
-    if (scenario.video.renditions && promises[index].end < scenario.video.layers())
+    const Ladder ladder = scenario.video.ladder(promises[index].stream);
+    if (ladder.renditions && promises[index].end < ladder.end)
       group.worst_certainty = std::max(group.worst_certainty, Certainty::kBound);
   }
   return groups;
@@ -131,9 +133,9 @@ Prediction predict(const Scenario& scenario, const PlannedRun& run,
   in_parallel(scenario.groups.size(), threads_for(run.block().size()), [&](std::size_t index) {
     const Group& group = scenario.groups[index];
     GroupPrediction& its = prediction.groups[index];
-    const GroupPrediction all = means.of(group, 1, scenario.video.layers());
-    const GroupPrediction judged =
-        group.coverage < 1 ? means.of(group, group.coverage, scenario.video.layers()) : all;
+    const std::uint32_t top = scenario.ladder_of(group).layers();
+    const GroupPrediction all = means.of(group, 1, top);
+    const GroupPrediction judged = group.coverage < 1 ? means.of(group, group.coverage, top) : all;
     its.mean_kbps = all.mean_kbps;
     its.judged_kbps = judged.mean_kbps;
     its.kbps_certainty = std::max(all.kbps_certainty, judged.kbps_certainty);
@@ -160,13 +162,16 @@ std::vector<DecodeCost> decode_costs(const Scenario& scenario, const Allocation&
   PathSet crowd = crowd_paths(scenario, broadcast.slots);
   std::vector<DecodeCost> costs(broadcast.layers.size());
   std::vector<float> gets_there;
-  // A phone goes up the layers while it succeeds, and down the renditions while it fails.
-  const bool descends = scenario.video.renditions;
   for (std::size_t step = 0; step < costs.size(); ++step) {
-    const std::size_t rung = descends ? costs.size() - 1 - step : step;
+    const std::size_t stream = scenario.video.stream_of(step);
+    const Ladder ladder = scenario.video.ladder(stream);
+    // A phone goes up the layers while it succeeds, and down the renditions while it fails.
+    const bool descends = ladder.renditions;
+    const std::size_t rung = descends ? ladder.first + ladder.end - 1 - step : step;
     const PlacedLayer& layer = broadcast.layers[rung];
     const std::span<const PathBatch> paths = crowd.in_mode(layer.allocation.mode);
-    gets_there.resize(paths.size() * kLanes, 1);
+    if (step == ladder.first)
+      gets_there.assign(paths.size() * kLanes, static_cast<float>(scenario.audience_of(stream)));
     const LayerAllocation& its = layer.allocation;
     const PathOutcomes outcomes(paths, layer);
     std::vector<double> shares(its.packets + 1);  // By the packets heard.

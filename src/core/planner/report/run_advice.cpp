@@ -19,9 +19,13 @@ namespace {
 using Channels = std::vector<EventChannel>;
 
 std::uint32_t most_layers_sent(const PlannedRun& run) {
-  auto layers = static_cast<std::uint32_t>(run.classes().front().sizes.size());
-  while (layers > 0 && run.shed_share(layers) > 1 - 1e-9) --layers;
-  return layers;
+  std::uint32_t most = 0;
+  for (const Ladder& ladder : run.policy().problem().ladders()) {
+    std::uint32_t layers = ladder.layers();
+    while (layers > most && run.shed_share(ladder.in_plan(layers)) > 1 - 1e-9) --layers;
+    most = std::max(most, layers);
+  }
+  return most;
 }
 
 // With their mode, for a layer of so many bytes. Of the segments that send the layer, the one with
@@ -32,7 +36,7 @@ std::pair<std::uint32_t, std::uint8_t> usual_packets(const PlannedRun& run, std:
   for (std::size_t index = 0; index < run.classes().size(); ++index) {
     const Split& split = run.split(index);
     const double its_bytes = run.classes()[index].sizes[layer];
-    if (split.top <= layer || its_bytes == 0) continue;
+    if (!split.sent[layer] || its_bytes == 0) continue;
     scaled.emplace_back(
         std::min<double>(std::ceil(split.packets[layer] * bytes / its_bytes), kMaxBudget),
         split.modes[layer]);
@@ -66,7 +70,9 @@ Scenario fit_for_fixed_packets(Scenario scenario) {
     std::ranges::transform(largest, uncut_sizes(scenario, segment), largest.begin(),
                            std::ranges::max);
   }
-  scenario.video = {.sizes = {largest}, .renditions = scenario.video.renditions};
+  scenario.video = {.sizes = {largest}, .streams = scenario.video.streams};
+  for (VideoStream& stream : scenario.video.streams)
+    stream = {stream.name, stream.first, stream.renditions};
   if (scenario.coding.scheme == Scheme::kAuto) scenario.coding.scheme = Scheme::kSystematic;
   return scenario;
 }
@@ -159,13 +165,18 @@ class Adviser {
   // The events' plan gives the layers above every target only what is left over. They get back
   // what the run's budget has for them without events, in further slots.
   Scenario with_upper_layers(Scenario scenario) const {
-    const std::uint32_t promised =
-        std::ranges::max(scenario.groups, {}, &Group::target_layer).target_layer;
-    if (promised == scenario.video.layers()) return scenario;
+    LayerSet is_upper = (1U << scenario.video.layers()) - 1;
+    for (const Group& group : scenario.groups) {
+      for (std::size_t layer = scenario.ladder_of(group).first;
+           layer < scenario.target_in_plan(group); ++layer)
+        is_upper.reset(layer);
+    }
+    if (is_upper.none()) return scenario;
     const Planner planner(was_.coding.packets.empty() ? free_ : was_);
     Scenario fuller = scenario;
     Coding& coding = fuller.coding;
-    for (std::size_t layer = promised; layer < scenario.video.layers(); ++layer) {
+    for (std::size_t layer = 0; layer < scenario.video.layers(); ++layer) {
+      if (!is_upper[layer]) continue;
       const auto [packets, mode] =
           usual_packets(planner.memory().run(), layer, scenario.video.sizes.front()[layer]);
       if (packets <= coding.packets[layer]) continue;

@@ -35,14 +35,14 @@ std::vector<SeatLayer> seat_layers(const Scenario& scenario, const Group& group,
   if (!group.loss.radio) return {};
   const RadioLink& radio = *group.loss.radio;
   std::vector<SeatLayer> seats = best_seats_first(scenario, group, *radio.seats);
-  Group alone{.phones = 1};
+  Group alone{.phones = 1, .stream = group.stream};
   const auto keeps_at = [&](std::int64_t index) {
     alone.loss = at_sinr(group.loss, seats[index].sinr_db);
     return keeps(alone);
   };
   // Only a seat that keeps a layer can keep the next.
   std::int64_t keeping = std::ssize(seats);
-  for (std::uint32_t layer = 1; layer <= scenario.video.layers(); ++layer) {
+  for (std::uint32_t layer = 1; layer <= scenario.ladder_of(group).layers(); ++layer) {
     alone.target_layer = layer;
     keeping = last_for_which(-1, keeping, keeps_at) + 1;
     for (std::int64_t index = 0; index < keeping; ++index) seats[index].layer = layer;
@@ -53,23 +53,26 @@ std::vector<SeatLayer> seat_layers(const Scenario& scenario, const Group& group,
 
 std::vector<double> seat_shares(const Planner& planner) {
   const Scenario& scenario = planner.scenario();
-  double phones = 0;
-  for (const Group& group : scenario.groups) phones += group.loss.radio ? group.phones : 0;
-  if (phones == 0) return {};
+  const auto has_seats = [](const Group& group) { return group.loss.radio.has_value(); };
+  if (std::ranges::none_of(scenario.groups, has_seats)) return {};
   const PromiseCheck keeps = promise_check(planner);
   std::vector<std::vector<SeatLayer>> seats(scenario.groups.size());
   in_parallel(seats.size(), threads_for(scenario.budget), [&](std::size_t group) {
     seats[group] = seat_layers(scenario, scenario.groups[group], keeps);
   });
   std::vector<double> shares(scenario.video.layers());
-  for (std::size_t below = 0; below < shares.size(); ++below) {
-    for (std::size_t group = 0; group < seats.size(); ++group) {
-      if (seats[group].empty()) continue;
+  for (std::size_t layer = 0; layer < shares.size(); ++layer) {
+    double phones = 0;
+    for (std::size_t index = 0; index < seats.size(); ++index) {
+      const Group& group = scenario.groups[index];
+      const Ladder ladder = scenario.ladder_of(group);
+      if (seats[index].empty() || !ladder.has(layer)) continue;
       const auto keeping = std::ranges::count_if(
-          seats[group], [&](const SeatLayer& seat) { return seat.layer > below; });
-      shares[below] += 1.0 * scenario.groups[group].phones * keeping / seats[group].size();
+          seats[index], [&](const SeatLayer& seat) { return ladder.in_plan(seat.layer) > layer; });
+      shares[layer] += 1.0 * group.phones * keeping / seats[index].size();
+      phones += group.phones;
     }
-    shares[below] /= phones;
+    shares[layer] /= std::max(phones, 1.0);
   }
   return shares;
 }

@@ -17,6 +17,7 @@ namespace {
 struct UnicastLink {
   double phones = 0;
   std::uint32_t target_layer = 0;
+  Ladder ladder;
   // The share of packets that arrive whole, in each mode.
   std::vector<double> arrivals;
 };
@@ -35,7 +36,8 @@ void add_links(const Scenario& scenario, const Group& group, std::vector<Unicast
   while (channels.size() < std::max<std::size_t>(scenario.modes.size(), 1))
     channels.push_back(in_mode(group.loss, channels.size()));
   for (const WeightedPhone& each : typical_phones(group)) {
-    UnicastLink link{each.weight * group.coverage * group.phones, group.target_layer};
+    UnicastLink link{each.weight * group.coverage * group.phones, group.target_layer,
+                     scenario.ladder_of(group)};
     for (const LossModel& loss : channels)
       link.arrivals.push_back((1 - mean_loss(loss, each.phone.placement)) * (1 - loss.corrupt));
     links.push_back(std::move(link));
@@ -43,10 +45,9 @@ void add_links(const Scenario& scenario, const Group& group, std::vector<Unicast
 }
 
 double slots_on(const UnicastLink& link, const Scenario& scenario, const LayerSizes& sizes) {
-  const Video& video = scenario.video;
-  const double bytes = std::accumulate(sizes.begin() + video.first_needed_for(link.target_layer),
-                                       sizes.begin() + link.target_layer, 0.0) /
-                       (video.renditions ? 1 : 1 + video.layering_overhead);
+  const std::span needed = link.ladder.needed_for(link.target_layer, sizes);
+  const double bytes = std::accumulate(needed.begin(), needed.end(), 0.0) /
+                       (link.ladder.renditions ? 1 : 1 + scenario.video.layering_overhead);
   if (bytes == 0) return 0;
   double slots = std::numeric_limits<double>::infinity();
   for (std::size_t mode = 0; mode < link.arrivals.size(); ++mode) {

@@ -238,9 +238,7 @@ Policy best_effort(const SmallestBudget& smallest, std::uint32_t budget) {
   allowed = policy.tables->allowed();
   for (std::size_t index = 0; index < allowed.size(); ++index) {
     const Group& group = scenario.groups[index];
-    if (sample_reach(on_target, picks, group.loss, group.coverage, group.target_layer).on_target <
-        kLostCause)
-      allowed[index] = 1;
+    if (sample_reach(on_target, picks, group).on_target < kLostCause) allowed[index] = 1;
   }
   if (allowed == policy.tables->allowed()) return on_target.policy();
   return keeping(policy, allowed).value_or(on_target.policy());

@@ -105,9 +105,12 @@ Prediction prediction_of(const CertifiedRun& certified) {
 // Whether bad draws alone would seldom break a run of nothing but its first segment.
 bool are_draws_harmless(const PlannedRun& run) {
   const Scenario& scenario = run.policy().problem().scenario();
-  const Broadcast broadcast = run.broadcast(0);
+  std::vector<Broadcast> streams;
+  while (streams.size() < scenario.video.streams.size())
+    streams.push_back(run.broadcast(0, streams.size()));
   double risk = 0;
   for (const Group& group : scenario.groups) {
+    const Broadcast& broadcast = streams[group.stream];
     const Clump draws =
         bad_draws(broadcast.slots, broadcast.needed_for(group.target_layer, group.loss), group, {});
     risk += run_risk(scenario, group,

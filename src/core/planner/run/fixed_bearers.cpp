@@ -27,7 +27,7 @@ void choose_for_bitrate(const Policy& lean, std::vector<std::uint8_t>& modes) {
 std::vector<SmallestBudget> on_fixed_bearers(const Problem& problem, const BudgetRequest& request) {
   Scenario scenario = problem.scenario();
   scenario.coding.bearers = Bearers::kFree;
-  const Problem with_choice(scenario, problem.streams());
+  const Problem with_choice(scenario);
   const SmallestBudget least = smallest_budgets(with_choice, request).back();
   std::vector<std::uint8_t> modes =
       split_slots(least.policy, neediest_under(least.policy).sizes).modes;

@@ -177,7 +177,7 @@ class OrderFit {
     const std::vector<PlacedLayer> layers = place(allocation);
     std::vector<double> costs;
     for (const Terms& terms : policy.terms) {
-      const bool is_sent = policy.tables->promise(costs.size()).end <= split.top;
+      const bool is_sent = split.sends(policy.tables->promise(costs.size()).end);
       costs.push_back(is_sent ? terms.price * split.failures[costs.size()] : 0);
     }
     std::vector<Values> each(costs.size(), Values(layers.size()));

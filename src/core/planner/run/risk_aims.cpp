@@ -33,7 +33,8 @@ std::vector<GroupFailure> failures_under(const Policy& policy) {
     const Group& group = scenario.groups[index];
     const std::uint32_t target = group.target_layer;
     if (target == 0) return;
-    const Broadcast broadcast = run.broadcast(run.typical(target, 0.25));
+    const Broadcast broadcast =
+        run.broadcast(run.typical(scenario.target_in_plan(group), 0.25), group.stream);
     const Reach mean = reach_over(broadcast, group.loss, 0, group.coverage, target, precision);
     const Reach worst =
         reach_at(broadcast, {&group.loss, group.coverage}, target, precision.sampling);

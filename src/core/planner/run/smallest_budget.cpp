@@ -41,6 +41,9 @@ std::vector<std::uint32_t> likely_to_bind(const Problem& problem) {
   std::vector<std::uint32_t> binding;
   binding.reserve(worst.size());
   for (const auto& [kind, found] : worst) binding.push_back(found.second);
+  // So that few quads of the tables have lanes of two streams.
+  std::ranges::stable_sort(binding, {},
+                           [&](std::uint32_t index) { return promises[index].stream; });
   return binding;
 }
 

@@ -14,10 +14,10 @@ constexpr double kSlowerPhone = 20;
 constexpr double kStepMs = 10;
 
 // Of a phone that loses half of each layer, and has no packet to spare.
-double work_ms(const Problem& problem, const LayerSizes& sizes) {
+double work_ms(const Problem& problem, const Ladder& ladder, const LayerSizes& sizes) {
   const Scenario& scenario = problem.scenario();
   double ns = 0;
-  for (std::size_t layer = 0; layer < problem.layers(); ++layer) {
+  for (std::size_t layer = ladder.first; layer < ladder.end; ++layer) {
     const std::uint8_t mode = problem.modes(layer).back();
     const std::uint32_t sources = problem.source_packets(sizes, layer, mode);
     const LayerCode code = scenario.coding.scheme == Scheme::kAuto
@@ -34,7 +34,8 @@ std::uint32_t usual_spread_ms(const Problem& problem) {
   const Scenario& scenario = problem.scenario();
   double dearest_ms = 0;
   for (const SizeClass& alike : problem.classes()) {
-    dearest_ms = std::max(dearest_ms, work_ms(problem, alike.sizes));
+    for (const Ladder& ladder : problem.ladders())
+      dearest_ms = std::max(dearest_ms, work_ms(problem, ladder, alike.sizes));
   }
   const double margin_ms = std::min(kStepMs * std::ceil(kSlowerPhone * dearest_ms / kStepMs),
                                     std::ceil(scenario.deadline_ms / 4.0));

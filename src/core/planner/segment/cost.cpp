@@ -1,6 +1,7 @@
 #include "core/planner/segment/cost.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <utility>
 
@@ -11,6 +12,17 @@ namespace {
 
 double bytes_in(std::span<const std::uint32_t> sizes) {
   return std::max(std::accumulate(sizes.begin(), sizes.end(), 0.0), 1.0);
+}
+
+// What the mean phone's stream has. Shares are rounded, so that the number of phones leaves a large
+// crowd's plans alone.
+double mean_bytes_watched(const Problem& problem) {
+  double bytes = 0;
+  for (std::size_t stream = 0; const Ladder& ladder : problem.ladders()) {
+    bytes += std::round(100 * problem.scenario().audience_of(stream++)) / 100 *
+             bytes_in(ladder.part_of(problem.mean_sizes()));
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -39,13 +51,17 @@ void SegmentCost::set_worth() {
   worth_.resize(crowd_.by_layer.size());
   from_base_.resize(crowd_.by_layer.size());
   missed_of_.resize(sizes_.size());
-  const double mean_bytes = bytes_in(problem.mean_sizes());
+  const double mean_bytes = mean_bytes_watched(problem);
   for (std::size_t layer = 0; layer < sizes_.size(); ++layer) {
-    // A stream of its own is worth what it has more than the one below.
-    const double below = problem.streams() == Streams::kApart && layer > 0 ? sizes_[layer - 1] : 0;
+    // A rendition is worth what it has more than the one below.
+    const Ladder& ladder = problem.ladders()[problem.stream_of(layer)];
+    const double below = ladder.renditions && layer > ladder.first ? sizes_[layer - 1] : 0;
     const auto share = static_cast<float>(std::max(sizes_[layer] - below, 0.0) / mean_bytes);
-    for (std::size_t quad = 0; quad < quads; ++quad)
-      worth_[layer * quads + quad] = table.weights[quad] * share;
+    for (std::size_t lane = 0; lane < table.owners.size(); ++lane) {
+      if (!ladder.has(table.odds.lanes()[lane].first)) continue;
+      worth_[layer * quads + lane / kQuad][lane % kQuad] =
+          table.weights[lane / kQuad][lane % kQuad] * share;
+    }
   }
   if (policy_.goal != Goal::kTargets) return;
 
@@ -53,9 +69,10 @@ void SegmentCost::set_worth() {
   for (std::size_t lane = 0; lane < table.owners.size(); ++lane) {
     const Group& group = problem.scenario().groups[table.owners[lane]];
     if (table.odds.lanes()[lane].phone.placement >= group.coverage) continue;
+    const std::size_t first = problem.ladders()[group.stream].first;
     const double for_a_byte = (1 - kForBitrate) * table.weights[lane / kQuad][lane % kQuad] /
-                              bytes_in(std::span(sizes_).first(group.target_layer));
-    for (std::size_t layer = 0; layer < group.target_layer; ++layer)
+                              bytes_in(std::span(sizes_).subspan(first, group.target_layer));
+    for (std::size_t layer = first; layer < first + group.target_layer; ++layer)
       worth_[layer * quads + lane / kQuad][lane % kQuad] +=
           static_cast<float>(for_a_byte * sizes_[layer]);
   }
@@ -63,7 +80,8 @@ void SegmentCost::set_worth() {
 
 void SegmentCost::set(std::size_t layer, std::uint8_t mode, std::uint32_t packets) {
   sources_[layer] = policy_.problem().source_packets(sizes_, layer, mode);
-  changed_from_ = std::min(changed_from_, layer);
+  std::size_t& changed_from = changed_from_[policy_.problem().stream_of(layer)];
+  changed_from = std::min(changed_from, layer);
   for (Hazards* hazards : {&promises_, &crowd_}) {
     if (hazards->by_layer.empty()) continue;
     const OddsTable& odds = hazards->table->odds;
@@ -72,22 +90,31 @@ void SegmentCost::set(std::size_t layer, std::uint8_t mode, std::uint32_t packet
 }
 
 double SegmentCost::total() {
-  find_failures();
-  if (crowd_.table != nullptr)
-    policy_.problem().streams() == Streams::kApart ? find_missed_apart() : find_missed();
+  const std::span<const Ladder> ladders = policy_.problem().ladders();
+  for (std::size_t stream = 0; stream < ladders.size(); ++stream) {
+    if (changed_from_[stream] == ladders[stream].end) continue;
+    find_failures(stream);
+    if (crowd_.table != nullptr)
+      ladders[stream].renditions ? find_missed_apart(stream) : find_missed(stream);
+    changed_from_[stream] = ladders[stream].end;
+  }
+  missed_ = std::accumulate(missed_of_.begin(), missed_of_.end(), 0.0);
   double cost = missed_ + penalty();
   for (std::size_t binding = 0; binding < failures_.size(); ++binding)
     cost += policy_.terms[binding].price * failures_[binding];
   return cost;
 }
 
-void SegmentCost::find_failures() {
+void SegmentCost::find_failures(std::size_t stream) {
   const JointTable& table = *promises_.table;
   const std::size_t quads = table.odds.quads();
-  std::ranges::fill(failures_, 0);
-  for (std::size_t quad = 0; quad < quads; ++quad) {
-    Quad log_hazard = promises_.by_layer[table.order.front() * quads + quad];
-    for (const std::size_t layer : std::span(table.order).subspan(1)) {
+  const std::span<const std::size_t> order = table.orders[stream];
+  const Ladder ladder = policy_.problem().ladders()[stream];
+  // A promise's lanes lie in a row.
+  std::size_t last_owner = failures_.size();
+  for (const std::size_t quad : table.quads_of[stream]) {
+    Quad log_hazard = promises_.by_layer[order.front() * quads + quad];
+    for (const std::size_t layer : order.subspan(1)) {
       const std::size_t at = layer * quads + quad;
       log_hazard = joined(log_hazard, promises_.by_layer[at], table.overlaps[at]);
     }
@@ -101,49 +128,56 @@ void SegmentCost::find_failures() {
     const Quad failure =
         table.weights[quad] *
         failure_at(quick_exp(log_hazard) * corrections_[quad] + table.corruption[quad] * used);
-    for (std::size_t place = 0; place < lanes; ++place)
-      failures_[table.owners[quad * kQuad + place]] += failure[place];
+    for (std::size_t place = 0; place < lanes; ++place) {
+      if (!ladder.has(table.odds.lanes()[quad * kQuad + place].first)) continue;
+      const std::size_t owner = table.owners[quad * kQuad + place];
+      if (std::exchange(last_owner, owner) != owner) failures_[owner] = 0;
+      failures_[owner] += failure[place];
+    }
   }
 }
 
 // Only the layers from the lowest that has changed are joined again.
-void SegmentCost::find_missed() {
+void SegmentCost::find_missed(std::size_t stream) {
   const JointTable& table = *crowd_.table;
   const std::size_t quads = table.odds.quads();
-  for (std::size_t layer = std::exchange(changed_from_, sources_.size()); layer < sources_.size();
-       ++layer) {
+  const Ladder ladder = policy_.problem().ladders()[stream];
+  for (std::size_t layer = std::max<std::size_t>(changed_from_[stream], ladder.first);
+       layer < ladder.end; ++layer) {
+    const auto used = static_cast<float>(
+        std::accumulate(sources_.begin() + ladder.first, sources_.begin() + layer + 1, 0U));
     const std::size_t row = layer * quads;
-    for (std::size_t at = row; at < row + quads; ++at)
-      from_base_[at] =
-          layer == 0 ? crowd_.by_layer[at]
-                     : joined(from_base_[at - quads], crowd_.by_layer[at], table.overlaps[at]);
-    const auto used =
-        static_cast<float>(std::accumulate(sources_.begin(), sources_.begin() + layer + 1, 0U));
+    for (const std::size_t quad : table.quads_of[stream]) {
+      const std::size_t at = row + quad;
+      from_base_[at] = layer == ladder.first ? crowd_.by_layer[at]
+                                             : joined(from_base_[at - quads], crowd_.by_layer[at],
+                                                      table.overlaps[at]);
+    }
     Quad missed{};
-    for (std::size_t quad = 0; quad < quads; ++quad)
+    for (const std::size_t quad : table.quads_of[stream])
       missed += worth_[row + quad] *
                 failure_at(quick_exp(from_base_[row + quad]) + table.corruption[quad] * used);
     missed_of_[layer] = planner::total(missed);
   }
-  missed_ = std::accumulate(missed_of_.begin(), missed_of_.end(), 0.0);
 }
 
-// A phone plays the best stream that it decodes. Streams are taken to fail together.
-void SegmentCost::find_missed_apart() {
+// A phone plays the best rendition that it decodes. They are taken to fail together.
+void SegmentCost::find_missed_apart(std::size_t stream) {
   const JointTable& table = *crowd_.table;
   const std::size_t quads = table.odds.quads();
+  const Ladder ladder = policy_.problem().ladders()[stream];
   Quad missed{};
-  for (std::size_t quad = 0; quad < quads; ++quad) {
+  for (const std::size_t quad : table.quads_of[stream]) {
     Quad all_fail = Quad{} + 1;
-    for (std::size_t stream = sources_.size(); stream-- > 0;) {
-      const std::size_t at = stream * quads + quad;
+    for (std::size_t layer = ladder.end; layer-- > ladder.first;) {
+      const std::size_t at = layer * quads + quad;
       const Quad fails = failure_at(quick_exp(crowd_.by_layer[at]) +
-                                    table.corruption[quad] * static_cast<float>(sources_[stream]));
+                                    table.corruption[quad] * static_cast<float>(sources_[layer]));
       all_fail = fails < all_fail ? fails : all_fail;
       missed += worth_[at] * all_fail;
     }
   }
-  missed_ = planner::total(missed);
+  missed_of_[ladder.first] = planner::total(missed);
 }
 
 // It grows faster than the excess, so that promises which cannot all be met share the shortfall.
@@ -160,24 +194,25 @@ double SegmentCost::penalty() const {
   return kOutweighs * prices * excesses;
 }
 
-double SegmentCost::for_shedding(std::size_t top) const {
+double SegmentCost::for_shedding(LayerSet sent) const {
   // Shedding less comes before the bitrate.
   constexpr double kMoreThanAnyBitrate = 100;
   double cost = 0;
   for (std::size_t binding = 0; binding < failures_.size(); ++binding) {
-    if (policy_.goal == Goal::kBitrate && policy_.tables->promise(binding).end > top)
+    if (policy_.goal == Goal::kBitrate && !sent[policy_.tables->promise(binding).end - 1])
       cost += kMoreThanAnyBitrate;
   }
   return cost;
 }
 
-double SegmentCost::floor_without(std::size_t top) const {
-  double cost = for_shedding(top);
+double SegmentCost::floor_without(LayerSet sent) const {
+  double cost = for_shedding(sent);
   for (std::size_t binding = 0; binding < failures_.size(); ++binding) {
-    if (policy_.tables->promise(binding).end > top) cost += policy_.terms[binding].price;
+    if (!sent[policy_.tables->promise(binding).end - 1]) cost += policy_.terms[binding].price;
   }
-  for (std::size_t at = top * worth_.size() / sizes_.size(); at < worth_.size(); ++at)
-    cost += planner::total(worth_[at]);
+  const std::size_t quads = worth_.size() / sizes_.size();
+  for (std::size_t at = 0; at < worth_.size(); ++at)
+    cost += sent[at / quads] ? 0 : planner::total(worth_[at]);
   return cost;
 }
 

@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include <array>
 #include "core/planner/segment/policy.h"
 
 namespace layercast::inline planner {
@@ -28,9 +29,9 @@ class SegmentCost {
   const std::vector<double>& failures() const { return failures_; }
   double missed() const { return missed_; }
 
-  // If no layer from `top` on is sent: what that adds to total(), and what both are at least.
-  double for_shedding(std::size_t top) const;
-  double floor_without(std::size_t top) const;
+  // If only these layers are sent: what that adds to total(), and what both are at least.
+  double for_shedding(LayerSet sent) const;
+  double floor_without(LayerSet sent) const;
 
  private:
   // The log hazards of one table, for each layer.
@@ -40,9 +41,9 @@ class SegmentCost {
   };
 
   void set_worth();
-  void find_failures();
-  void find_missed();
-  void find_missed_apart();
+  void find_failures(std::size_t stream);
+  void find_missed(std::size_t stream);
+  void find_missed_apart(std::size_t stream);
   double penalty() const;
 
   const Policy& policy_;
@@ -56,7 +57,8 @@ class SegmentCost {
   // The same for the layer with those below it, and what each layer adds to the bitrate missed.
   std::vector<Quad> from_base_;
   std::vector<float> missed_of_;
-  std::size_t changed_from_ = 0;
+  // For each stream, the lowest layer that was set since total(), or else its end.
+  std::array<std::size_t, kMaxLayers> changed_from_{};
   std::vector<double> limits_;
   std::vector<double> failures_;
   double missed_ = 0;

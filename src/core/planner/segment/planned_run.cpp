@@ -23,7 +23,7 @@ PlannedRun::PlannedRun(Policy policy, std::span<const SizeClass> classes)
   for (std::size_t index = 0; index < classes.size(); ++index) {
     double failures = kLeastChance;
     for (std::size_t binding = 0; binding < policy_.terms.size(); ++binding) {
-      if (tables.promise(binding).end <= splits_[index].top)
+      if (splits_[index].sends(tables.promise(binding).end))
         failures += splits_[index].failures[binding];
     }
     importance_[index] = classes[index].share * failures;
@@ -52,10 +52,10 @@ std::uint64_t PlannedRun::key() const {
   return key;
 }
 
-double PlannedRun::shed_share(std::size_t end) const {
+double PlannedRun::shed_share(std::size_t layer) const {
   double share = 0;
   for (std::size_t index = 0; index < classes_.size(); ++index)
-    share += splits_[index].top < end ? classes_[index].share : 0;
+    share += splits_[index].sends(layer) ? 0 : classes_[index].share;
   return std::min(share, 1.0);
 }
 
@@ -95,20 +95,18 @@ std::vector<Pick> PlannedRun::picks(std::size_t count, std::uint64_t key) const 
 
 std::vector<PlacedPick> PlannedRun::placed_picks(std::size_t count, std::uint64_t key) const {
   std::vector<PlacedPick> placed;
-  const Streams streams = streams_of(policy_.problem().scenario());
   for (const Pick& pick : picks(count, key)) {
     const bool is_repeat = !placed.empty() && placed.back().index == pick.index;
-    placed.push_back(
-        {pick, is_repeat ? placed.back().segment
-                         : std::make_shared<PlacedSegment>(allocation(pick.index), streams)});
+    placed.push_back({pick, is_repeat ? placed.back().segment
+                                      : std::make_shared<PlacedSegment>(allocation(pick.index))});
   }
   return placed;
 }
 
-std::size_t PlannedRun::typical(std::size_t end, double quantile) const {
+std::size_t PlannedRun::typical(std::size_t layer, double quantile) const {
   std::size_t found = by_need_.front();
   for (const std::size_t index : by_need_) {
-    if (splits_[index].top >= end) found = index;
+    if (splits_[index].sends(layer)) found = index;
     if ((quantile -= importance_[index]) < 0) break;
   }
   return found;

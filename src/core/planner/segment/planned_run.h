@@ -33,14 +33,14 @@ class PlannedRun {
   bool is_steady() const { return classes_.size() == 1; }
 
   Allocation allocation(std::size_t index) const;
-  Broadcast broadcast(std::size_t index) const {
-    return {block_.slots, allocation(index), streams_of(policy_.problem().scenario())};
+  Broadcast broadcast(std::size_t index, std::size_t stream) const {
+    return {block_.slots, allocation(index), policy_.problem().ladders()[stream]};
   }
   // It differs between any two runs that are sent differently.
   std::uint64_t key() const;
 
-  // The share of the segments in which not all layers below `end` are sent.
-  double shed_share(std::size_t end) const;
+  // The share of the segments in which the layer of this number in the plan is not sent.
+  double shed_share(std::size_t layer) const;
   // By the tables, as means over the run: for each binding promise, and for the bitrate.
   std::vector<double> failures() const;
   double missed() const;
@@ -48,8 +48,8 @@ class PlannedRun {
   // About `count` picks, by rising need. Half of them go where the tables expect the failures.
   std::vector<Pick> picks(std::size_t count, std::uint64_t key) const;
   std::vector<PlacedPick> placed_picks(std::size_t count, std::uint64_t key = 0) const;
-  // Among the segments that are sent up to `end`: one where the tables expect the failures.
-  std::size_t typical(std::size_t end, double quantile = 0.5) const;
+  // Among the segments that send that layer: one where the tables expect the failures.
+  std::size_t typical(std::size_t layer, double quantile = 0.5) const;
 
  private:
   Policy policy_;

@@ -1,7 +1,6 @@
 // The numbers that are fixed for a run. With them, a segment's plan depends on its own sizes alone.
 #pragma once
 
-#include <bitset>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -37,9 +36,9 @@ struct SegmentCodes {
   bool operator==(const SegmentCodes&) const = default;
 
   // The layers that are sent in the shuffled code, wherever their packets have room for it.
-  std::bitset<kMaxLayers> shuffled;
+  LayerSet shuffled;
   // Those of them that have its sturdy grade.
-  std::bitset<kMaxLayers> sturdy;
+  LayerSet sturdy;
 };
 
 struct Codes {

@@ -1,8 +1,8 @@
 #include "core/planner/segment/split.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
-#include <bitset>
 #include <map>
 #include <numeric>
 #include <optional>
@@ -45,18 +45,24 @@ class SplitSearch {
         slots_(policy.used_slots()),
         is_exact_(is_among_neediest(policy, sizes)),
         cost_(policy, sizes),
-        is_guarded_(policy.terms.size(), true) {}
+        is_guarded_(policy.terms.size(), true) {
+    std::iota(places_.begin(), places_.end(), 0);
+  }
 
   Split run() {
     const bool is_fixed = policy_.has_own_packets || policy_.goal == Goal::kEqualOverhead;
     if (is_fixed) return with_best_modes(sizes_.size(), leanest_modes(), {})->split;
 
+    if (problem_.ladders().size() > 1) merge_streams();
     std::optional<Trial> best;
+    LayerSet sent = LayerSet().set();
     for (std::size_t top = sizes_.size(); top > 0; --top) {
-      if (best && cost_.floor_without(top) > best->cost) break;
-      if (!wants(top - 1)) continue;
+      if (best && cost_.floor_without(sent) > best->cost) break;
+      const std::size_t highest = std::ranges::find(places_, top - 1) - places_.begin();
+      sent.reset(highest);
+      if (!wants(highest)) continue;
       std::optional<Trial> tried = with_best_renditions(top);
-      if (tried && crowds_out_a_promise(top, tried->split)) continue;
+      if (tried && crowds_out_a_promise(highest, tried->split)) continue;
       if (tried && (!best || !is_lower(best->cost, tried->cost))) best = std::move(tried);
     }
     if (best) return best->split;
@@ -88,9 +94,42 @@ class SplitSearch {
     return modes;
   }
 
+  // From the top: each time the highest wanted layer of the stream that loses least for the slots
+  // that it frees, with the unwanted ones above it.
+  void merge_streams() {
+    LayerSet sent = LayerSet().set();
+    const std::vector<std::uint8_t> modes = leanest_modes();
+    for (std::size_t left = sizes_.size(); left > 0;) {
+      const double before = cost_.floor_without(sent);
+      std::optional<double> least;
+      LayerSet best;
+      for (const Ladder& ladder : problem_.ladders()) {
+        if (!sent[ladder.first]) continue;
+        LayerSet fewer = sent;
+        double slots = 0;
+        for (std::size_t layer = ladder.end; slots == 0 && layer-- > ladder.first;) {
+          if (sent[layer] && wants(layer))
+            slots = tables_.ample_packets(sizes_, layer, modes[layer]);
+          fewer.reset(layer);
+        }
+        const double loss = (cost_.floor_without(fewer) - before) / std::max(slots, 1.0);
+        if (least && *least <= loss) continue;
+        least = loss;
+        best = fewer;
+      }
+      for (std::size_t layer = sizes_.size(); layer-- > 0;) {
+        if (sent[layer] && !best[layer]) places_[layer] = --left;
+      }
+      sent = best;
+    }
+  }
+
+  // The lowest top that has its target.
+  std::size_t top_for(const Promise& promise) const { return places_[promise.end - 1] + 1; }
+
   // No price tells this, since one segment's failure may be cheap beside a whole layer.
-  bool crowds_out_a_promise(std::size_t top, const Split& split) const {
-    if (!policy_.makes_room || !policy_.each_segment || problem_.is_promised(top - 1)) return false;
+  bool crowds_out_a_promise(std::size_t highest, const Split& split) const {
+    if (!policy_.makes_room || !policy_.each_segment || problem_.is_promised(highest)) return false;
     for (std::size_t binding = 0; binding < split.failures.size(); ++binding) {
       if (split.failures[binding] > tables_.allowed()[tables_.promise(binding).group]) return true;
     }
@@ -100,10 +139,12 @@ class SplitSearch {
   // A rendition needs none below it. So those that are nobody's target join one by one, from the
   // highest, where that pays and the promises stay within their limits.
   std::optional<Trial> with_best_renditions(std::size_t top) {
-    for (std::size_t layer = 0; problem_.streams() == Streams::kApart && layer + 1 < top; ++layer)
-      left_out_[layer] = wants(layer) && !problem_.is_promised(layer);
+    for (std::size_t layer = 0; layer < sizes_.size(); ++layer) {
+      left_out_[layer] = problem_.ladders()[problem_.stream_of(layer)].renditions &&
+                         places_[layer] + 1 < top && wants(layer) && !problem_.is_promised(layer);
+    }
     std::optional<Trial> best = guarded_trial(top);
-    for (std::size_t layer = top; best && layer-- > 0;) {
+    for (std::size_t layer = sizes_.size(); best && layer-- > 0;) {
       if (!left_out_[layer]) continue;
       left_out_.reset(layer);
       std::optional<Trial> tried = trial(top);
@@ -120,7 +161,7 @@ class SplitSearch {
   std::optional<Trial> guarded_trial(std::size_t top) {
     std::optional<Trial> tried = trial(top);
     for (std::size_t binding = 0; tried && binding < is_guarded_.size(); ++binding) {
-      const std::size_t target = tables_.promise(binding).end;
+      const std::size_t target = top_for(tables_.promise(binding));
       if (target >= top || !is_guarded_[binding] || tried->split.failures[binding] <= policy_.guard)
         continue;
       const std::optional<Trial> shed = trial(target);
@@ -144,7 +185,7 @@ class SplitSearch {
     if (!best) return std::nullopt;
     cost_.set_limits({});
     best = finished(*best);
-    best->cost += cost_.for_shedding(best->split.top);
+    best->cost += cost_.for_shedding(best->split.sent);
     return best;
   }
 
@@ -152,7 +193,7 @@ class SplitSearch {
     std::vector<double> limits(policy_.terms.size(), kUnlimited);
     for (std::size_t binding = 0; binding < limits.size(); ++binding) {
       const Promise& promise = tables_.promise(binding);
-      if (promise.end < top && is_guarded_[binding]) limits[binding] = policy_.guard;
+      if (top_for(promise) < top && is_guarded_[binding]) limits[binding] = policy_.guard;
       if (!policy_.each_segment || !is_guarded_[binding] || is_shed(promise, top)) continue;
       limits[binding] = policy_.uses_covers() ? margin * tables_.allowed()[promise.group]
                                               : policy_.terms[binding].aim;
@@ -161,8 +202,11 @@ class SplitSearch {
   }
 
   bool is_shed(const Promise& promise, std::size_t top) const {
-    return std::any_of(sizes_.begin() + std::min(top, promise.end), sizes_.begin() + promise.end,
-                       std::identity());
+    for (std::size_t layer = problem_.ladders()[promise.stream].first; layer < promise.end;
+         ++layer) {
+      if (places_[layer] >= top && sizes_[layer] > 0) return true;
+    }
+    return false;
   }
 
   // `packets` is where to begin in these modes, if anywhere.
@@ -170,12 +214,13 @@ class SplitSearch {
                                        std::vector<double> limits, Packets packets = {}) {
     cost_.set_limits(std::move(limits));
     std::optional<Trial> best = balanced(top, {std::move(packets), modes});
-    for (std::size_t layer = 0, unchanged = 0; unchanged < top; layer = (layer + 1) % top) {
+    for (std::size_t layer = 0, unchanged = 0; unchanged < sizes_.size();
+         layer = (layer + 1) % sizes_.size()) {
       ++unchanged;
       const std::span<const std::uint8_t> known = problem_.modes(layer);
       const std::size_t present = std::ranges::find(known, modes[layer]) - known.begin();
       for (const std::size_t other : {present + 1, present - 1}) {
-        if (other >= known.size() || !wants(layer)) continue;
+        if (other >= known.size() || places_[layer] >= top || !wants(layer)) continue;
         std::vector<std::uint8_t> changed = modes;
         changed[layer] = known[other];
         if (best && !looks_better(*best, changed, layer)) continue;
@@ -221,8 +266,8 @@ class SplitSearch {
     const auto sum = [](const auto& packets) {
       return std::accumulate(packets.begin(), packets.end(), 0.0);
     };
-    for (std::size_t layer = 0; layer < top; ++layer)
-      to[layer] = wants(layer) ? sources(split, layer) : 0;
+    for (std::size_t layer = 0; layer < sizes_.size(); ++layer)
+      to[layer] = places_[layer] < top && wants(layer) ? sources(split, layer) : 0;
     const std::vector<double> least = to;
     if (policy_.goal == Goal::kEqualOverhead) {
       split.packets = apportion(least, slots_);
@@ -232,12 +277,12 @@ class SplitSearch {
     for (const double Rates::*rate : {&Rates::bare, &Rates::ample}) {
       if (sum(to) >= slots_) break;
       from = to;
-      for (std::size_t layer = 0; layer < top; ++layer)
+      for (std::size_t layer = 0; layer < sizes_.size(); ++layer)
         to[layer] = least[layer] * (tables_.rates(layer, split.modes[layer]).*rate);
     }
     const double along = sum(to) > slots_ ? (slots_ - sum(from)) / (sum(to) - sum(from)) : 1;
     const double scale = std::max(slots_ / std::max(sum(to), 1.0), 1.0);
-    for (std::size_t layer = 0; layer < top; ++layer)
+    for (std::size_t layer = 0; layer < sizes_.size(); ++layer)
       to[layer] =
           std::max(scale * (from[layer] + along * (to[layer] - from[layer])) - least[layer], 0.0) +
           (least[layer] > 0 ? 1e-9 : 0);
@@ -307,19 +352,31 @@ class SplitSearch {
     return moved > 2 ? step : bend / 4 > negligible ? step / 2 : 0;
   }
 
+  // The index from which the stream's layers do not count as sent.
+  std::size_t end_of_sent(const Ladder& ladder, const Split& split) const {
+    const auto is_whole = [&](std::size_t layer) {
+      return split.packets[layer] >= sources(split, layer);
+    };
+    std::size_t end = ladder.first;
+    while (end < ladder.end && (is_whole(end) || (ladder.renditions && !problem_.is_promised(end))))
+      ++end;
+    // The user's own packets may leave a target to a higher rendition.
+    const bool may_skip = policy_.has_own_packets && ladder.renditions;
+    for (std::size_t layer = end; may_skip && layer < ladder.end; ++layer) {
+      if (is_whole(layer)) end = layer + 1;
+    }
+    return end;
+  }
+
   // With the cost and all else that follows from its packets and modes.
   Trial finished(Trial trial) {
     Split& split = trial.split;
-    split.top = sizes_.size();
-    for (std::size_t layer = sizes_.size(); layer-- > 0;) {
-      cost_.set(layer, split.modes[layer], split.packets[layer]);
-      const bool counts = problem_.streams() == Streams::kLayered || problem_.is_promised(layer);
-      if (counts && split.packets[layer] < sources(split, layer)) split.top = layer;
-    }
-    // The user's own packets may leave a target to a higher rendition.
-    const bool may_skip = policy_.has_own_packets && problem_.streams() == Streams::kApart;
-    for (std::size_t layer = split.top; may_skip && layer < sizes_.size(); ++layer) {
-      if (split.packets[layer] >= sources(split, layer)) split.top = layer + 1;
+    for (const Ladder& ladder : problem_.ladders()) {
+      const std::size_t end = end_of_sent(ladder, split);
+      for (std::size_t layer = ladder.first; layer < ladder.end; ++layer) {
+        cost_.set(layer, split.modes[layer], split.packets[layer]);
+        split.sent[layer] = layer < end;
+      }
     }
     trial.cost = cost_.total();
     split.failures = cost_.failures();
@@ -334,7 +391,9 @@ class SplitSearch {
   std::uint32_t slots_;
   bool is_exact_;
   SegmentCost cost_;
-  std::bitset<kMaxLayers> left_out_;
+  // Each layer's place in the order. A `top` offers those whose place is below it.
+  std::array<std::size_t, kMaxLayers> places_{};
+  LayerSet left_out_;
   // For each binding promise. One that shedding cannot save is not.
   std::vector<bool> is_guarded_;
   std::vector<std::tuple<double, std::size_t, std::size_t>> moves_;

@@ -3,6 +3,8 @@
 // For each top layer, from the highest that fits, it moves packets between layers in steps that
 // halve, and tries each layer's neighbouring modes in the same way. A top layer is passed over if a
 // lower target would fail more often than the guard allows, and shedding would save it.
+//
+// The layers of several streams are first merged into one order, and are shed from its top.
 #pragma once
 
 #include <cstdint>
@@ -14,10 +16,13 @@
 namespace layercast::inline planner {
 
 struct Split {
+  // By a number in the plan, with 0 for none.
+  bool sends(std::size_t layer) const { return layer == 0 || sent[layer - 1]; }
+
   Packets packets;
   std::vector<std::uint8_t> modes;
-  // The layers from this one on are not sent, or get fewer packets than they have.
-  std::size_t top = 0;
+  // Each stream's layers, up to the first that is not sent or gets fewer packets than it has.
+  LayerSet sent;
   // By the tables: each binding promise's failure, and the share of the bitrate that is missed.
   std::vector<double> failures;
   double missed = 0;

@@ -49,7 +49,7 @@ std::vector<float> overlaps(const TypicalSegment& segment, const Lane& lane,
   const UsedSlots& slots = segment.block.slots;
   const std::size_t batches = batches_for(slots, lane.rarity < 0.05 ? 24 : 4, 2);
   PathSet paths(slots, {PathMix::leaning(lane.phone, lane.rarity)}, batches, 0);
-  std::vector<float> found(order.size(), 1);
+  std::vector<float> found(segment.slots.size(), 1);
   std::vector<float> earlier;
   for (const std::size_t layer : order) {
     const std::uint8_t mode = segment.modes[layer];

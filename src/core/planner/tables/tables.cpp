@@ -71,6 +71,9 @@ std::vector<std::pair<std::size_t, WeightedPhone>> crowd_phones(const Scenario& 
       phones.push_back({index, {phone, share_of(group) * (seat(lane) - seat(lane + 1))}});
     }
   }
+  // So that few quads have lanes of two streams.
+  std::ranges::stable_sort(phones, {},
+                           [&](const auto& one) { return scenario.groups[one.first].stream; });
   return phones;
 }
 
@@ -128,8 +131,10 @@ const JointTable& Tables::crowd() const {
     const auto phones = crowd_phones(problem_.scenario());
     std::vector<Lane> lanes;
     lanes.reserve(phones.size());
-    for (const auto& [group, each] : phones)
-      lanes.push_back({each.phone, 0, problem_.layers(), kRarity});
+    for (const auto& [group, each] : phones) {
+      const Ladder ladder = problem_.scenario().ladder_of(problem_.scenario().groups[group]);
+      lanes.push_back({each.phone, ladder.first, ladder.end, kRarity});
+    }
     std::unique_ptr<JointTable> table(new JointTable{{problem_, order_, std::move(lanes)}});
     for (const auto& [group, each] : phones) add_lane(*table, each.phone, each.weight, group);
     join_layers(*table, true);
@@ -208,16 +213,25 @@ void Tables::join_layers(JointTable& table, bool with_unpromised) const {
 
   // The crowd's bitrate needs each layer with those below it. A promise needs only the whole, which
   // comes out better if the large layers, which fail most alike, are joined first.
-  table.order.resize(problem_.layers());
-  std::iota(table.order.begin(), table.order.end(), 0);
-  if (!with_unpromised)
-    std::ranges::stable_sort(table.order, std::greater(),
-                             [&](auto layer) { return shares[layer]; });
+  for (const Ladder& ladder : problem_.ladders()) {
+    std::vector<std::size_t>& order = table.orders.emplace_back(ladder.layers());
+    std::iota(order.begin(), order.end(), ladder.first);
+    if (!with_unpromised)
+      std::ranges::stable_sort(order, std::greater(), [&](auto layer) { return shares[layer]; });
+  }
+  const auto stream_of = [&](std::size_t lane) {
+    return problem_.stream_of(table.odds.lanes()[lane].first);
+  };
+  table.quads_of.resize(table.orders.size());
+  for (std::size_t lane = 0; lane < table.owners.size(); ++lane) {
+    std::vector<std::size_t>& its = table.quads_of[stream_of(lane)];
+    if (its.empty() || its.back() != lane / kQuad) its.push_back(lane / kQuad);
+  }
   const std::size_t quads = table.odds.quads();
   table.overlaps.assign(problem_.layers() * quads, Quad{} + 1);
   std::vector<std::vector<float>> found(table.owners.size());
   in_parallel(found.size(), threads_for(order_.budget), [&](std::size_t lane) {
-    found[lane] = overlaps(typical, table.odds.lanes()[lane], table.order);
+    found[lane] = overlaps(typical, table.odds.lanes()[lane], table.orders[stream_of(lane)]);
   });
   for (std::size_t lane = 0; lane < found.size(); ++lane) {
     for (std::size_t layer = 0; layer < problem_.layers(); ++layer)

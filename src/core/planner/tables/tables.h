@@ -16,8 +16,10 @@ namespace layercast::inline planner {
 // A table, with what joins its layers.
 struct JointTable {
   OddsTable odds;
-  // The layers in the order in which they are joined.
-  std::vector<std::size_t> order;
+  // For each stream: its layers in the order in which they are joined, and the quads that have a
+  // lane of its phones.
+  std::vector<std::vector<std::size_t>> orders;
+  std::vector<std::vector<std::size_t>> quads_of;
   // For each layer, the lanes' quads.
   std::vector<Quad> overlaps;
   // The hazard of corruption for each source packet, and each lane's weight.

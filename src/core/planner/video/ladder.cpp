@@ -15,8 +15,10 @@ Scenario at_mean_sizes(Scenario scenario) {
   video.cap.reset();
   const LayerSizes mean = Problem(scenario).mean_sizes();
   video.sizes.assign(1, mean);
-  video.variation = 0;
-  video.files.clear();
+  for (VideoStream& stream : video.streams) {
+    stream.variation = 0;
+    stream.files.clear();
+  }
   video.hashes.clear();
   scenario.coding.packets.clear();
   return scenario;

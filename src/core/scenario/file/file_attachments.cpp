@@ -25,16 +25,16 @@ auto read_for(const Setting& setting, const auto& read) {
   }
 }
 
-bool has_file(const Video& video, std::uint32_t segment, std::uint32_t layer) {
+bool has_file(const VideoStream& stream, std::uint32_t segment, std::uint32_t layer) {
   std::error_code unreadable;
-  return std::filesystem::exists(layer_file(video, segment, layer), unreadable);
+  return std::filesystem::exists(layer_file(stream, segment, layer), unreadable);
 }
 
 // Any file of the first segment. Layers of two digits are not tried, lest they pass for padding.
 std::optional<Path> first_file(const std::string& pattern) {
-  const Video video{.files = pattern, .first_layer = 0};
+  const VideoStream stream{.files = pattern, .base_file = 0};
   for (std::uint32_t layer = 0; layer < 10; ++layer) {
-    if (has_file(video, 0, layer)) return layer_file(video, 0, layer);
+    if (has_file(stream, 0, layer)) return layer_file(stream, 0, layer);
   }
   return std::nullopt;
 }
@@ -70,25 +70,25 @@ std::string numbered_as_on_disk(const std::string& pattern) {
 }
 
 // Up to the highest that has a file, so that a missing one below it is noticed.
-std::uint32_t layers_on_disk(const Video& video, std::uint32_t segment) {
+std::uint32_t layers_on_disk(const VideoStream& stream, std::uint32_t segment) {
   std::uint32_t layers = kMaxLayers + 1;
-  while (layers > 1 && !has_file(video, segment, layers - 1)) --layers;
+  while (layers > 1 && !has_file(stream, segment, layers - 1)) --layers;
   return layers;
 }
 
 // Likewise, across gaps of up to kLongestGap.
-std::uint32_t segments_on_disk(const Video& video) {
+std::uint32_t segments_on_disk(const VideoStream& stream) {
   constexpr std::uint32_t kLongestGap = 1000;
   std::uint32_t segments = 1;
   for (std::uint32_t next = 1; next <= std::min<std::size_t>(segments + kLongestGap, kMaxSizeRows);
        ++next) {
-    if (has_file(video, next, 0) || layers_on_disk(video, next) > 1) segments = next + 1;
+    if (has_file(stream, next, 0) || layers_on_disk(stream, next) > 1) segments = next + 1;
   }
   return segments;
 }
 
-std::uint32_t size_on_disk(const Video& video, std::uint32_t segment, std::uint32_t layer) {
-  const Path file = layer_file(video, segment, layer);
+std::uint32_t size_on_disk(const VideoStream& stream, std::uint32_t segment, std::uint32_t layer) {
+  const Path file = layer_file(stream, segment, layer);
   std::error_code missing;
   const std::uintmax_t bytes = std::filesystem::file_size(file, missing);
   if (missing) {
@@ -129,24 +129,25 @@ Video FileAttachments::measure_files(const Setting& files,
       pattern.find("{layer}") == std::string::npos) {
     files.refuse("must have both {segment} and {layer} in it");
   }
-  Video video{.files = std::filesystem::absolute(directory_ / pattern), .first_layer = 0};
-  if (!is_storable(video.files)) files.refuse("lies in a directory whose name is not UTF-8");
-  video.files = read_for(files, [&] { return numbered_as_on_disk(video.files); });
-  if (!segments) segments = segments_on_disk(video);
+  VideoStream stream{.files = std::filesystem::absolute(directory_ / pattern), .base_file = 0};
+  if (!is_storable(stream.files)) files.refuse("lies in a directory whose name is not UTF-8");
+  stream.files = read_for(files, [&] { return numbered_as_on_disk(stream.files); });
+  if (!segments) segments = segments_on_disk(stream);
   if (segments > kMaxSizeRows) files.refuse("can fill at most " + counted(kMaxSizeRows, "segment"));
 
   // Every segment must have each layer that any has.
   std::uint32_t without_zero = 0;
-  while (without_zero < segments && !has_file(video, without_zero, 0)) ++without_zero;
-  if (without_zero == segments) video.first_layer = 1;
+  while (without_zero < segments && !has_file(stream, without_zero, 0)) ++without_zero;
+  if (without_zero == segments) stream.base_file = 1;
   std::uint32_t layers = 0;
   for (std::uint32_t segment = 0; segment < segments; ++segment)
-    layers = std::max(layers, layers_on_disk(video, segment));
+    layers = std::max(layers, layers_on_disk(stream, segment));
   if (layers > kMaxLayers) files.refuse("passes the limit of " + counted(kMaxLayers, "layer"));
+  Video video{.streams = {stream}};
   for (std::uint32_t segment = 0; segment < segments; ++segment) {
     LayerSizes& sizes = video.sizes.emplace_back();
     for (std::uint32_t layer = 0; layer < layers; ++layer)
-      sizes.push_back(read_for(files, [&] { return size_on_disk(video, segment, layer); }));
+      sizes.push_back(read_for(files, [&] { return size_on_disk(stream, segment, layer); }));
   }
   return video;
 }

@@ -20,18 +20,20 @@ Cap read_stored_cap(const Setting& table, std::size_t layers) {
 
 }  // namespace
 
-void read_capping(const Setting& table, bool is_stored, Video& video) {
+void read_capping(const Setting& table, Video& video) {
   video.capped = table["capped"] && table["capped"].flag();
-  if (video.capped && !video.files.empty()) {
+  if (video.capped && video.has_files()) {
     table["capped"].refuse(
         "real files cannot be cut; encode them at the rates that `layercast ladder` gives");
   }
   if (const Setting share = table["keep_bytes"])
     video.keep_bytes = share.number(Bounds::above(0, 1));
-  if (const Setting cap = table["cap"]) {
-    if (!is_stored || !video.capped) cap.refuse("is the planner's to choose; set capped = true");
-    video.cap = read_stored_cap(cap, video.layers());
-  }
+}
+
+std::optional<Cap> read_cap(const Setting& table, bool is_stored, const Video& video) {
+  if (!table) return std::nullopt;
+  if (!is_stored || !video.capped) table.refuse("is the planner's to choose; set capped = true");
+  return read_stored_cap(table, video.layers());
 }
 
 nlohmann::json cap_document(const Cap& cap) {

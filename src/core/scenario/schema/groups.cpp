@@ -1,6 +1,10 @@
 // The [[group]] and [[event]] tables.
 #include <algorithm>
 
+#include <cmath>
+#include <map>
+#include <set>
+#include <utility>
 #include "core/scenario/limits.h"
 #include "core/scenario/schema/schema.h"
 #include "core/scenario/wording.h"
@@ -10,9 +14,9 @@ namespace {
 
 LossModel read_group_channel(const Setting& document, const Setting& table,
                              const Scenario& scenario, Attachments& attachments) {
-  std::vector<std::string_view> keys{"name", "phones", "target_layer", "coverage"};
+  std::vector<std::string_view> keys{"name", "phones", "target_layer", "coverage", "watches"};
   keys.insert(keys.end(), kRadioKeys.begin(), kRadioKeys.end());
-  if (attachments.are_stored()) keys.emplace_back("assumed");
+  if (attachments.are_stored()) keys.insert(keys.end(), {"assumed", "place"});
   LossModel model = read_channel(table, keys, scenario, attachments);
   model.cell_fades = read_shared_fades(document["shared_fades"]);
   return model;
@@ -27,28 +31,102 @@ LossModel read_assumed(const Setting& table, const Scenario& scenario, Attachmen
   return model;
 }
 
-Group read_group(const Setting& document, const Setting& table, const Scenario& scenario,
-                 Attachments& attachments) {
-  Group group{.loss = read_group_channel(document, table, scenario, attachments)};
-  group.name = read_item_name(table["name"]);
-  group.phones = table["phones"].whole(1, kMaxPhones);
-  group.target_layer = table["target_layer"].whole(0, scenario.video.layers());
-  if (table["coverage"]) group.coverage = table["coverage"].number(Bounds::above(0, 1));
-  if (table["assumed"]) group.assumed = read_assumed(table["assumed"], scenario, attachments);
-  return group;
+std::vector<std::string_view> stream_names(const Setting& asking, const Video& video) {
+  if (video.streams.front().name.empty())
+    asking.refuse("names a stream, but the scenario has no [[stream]]");
+  std::vector<std::string_view> names;
+  names.reserve(video.streams.size());
+  for (const VideoStream& stream : video.streams) names.emplace_back(stream.name);
+  return names;
+}
+
+// The share of a group's phones that watch each stream, without those that none does.
+std::map<std::size_t, double> read_watches(const Setting& watches, const Video& video) {
+  // Enough for thirds that are written as 0.33.
+  constexpr double kRounding = 0.0101;
+  if (!watches && video.streams.size() == 1) return {{0, 1.0}};
+  const std::vector<std::string_view> names = stream_names(watches, video);
+  if (!watches.is_table()) return {{watches.choice(names), 1.0}};
+  watches.allow_only(names, "stream");
+  std::map<std::size_t, double> shares;
+  double sum = 0;
+  for (std::size_t stream = 0; stream < names.size(); ++stream) {
+    const Setting share = watches[names[stream]];
+    if (share && share.number(kChance) > 0) sum += shares[stream] = share.number(kChance);
+  }
+  if (std::abs(sum - 1) > kRounding) watches.refuse("must add up to 1, not " + to_text(sum));
+  for (auto& [stream, share] : shares) share /= sum;
+  return shares;
+}
+
+std::uint32_t read_target(const Setting& target, const Video& video, std::size_t stream) {
+  const std::uint32_t layers = video.ladder(stream).layers();
+  if (!target.is_table()) return target.whole(0, layers);
+  target.allow_only(stream_names(target, video), "stream");
+  return target[video.streams[stream].name].whole(0, layers);
+}
+
+// One for each stream that it watches, with at least one phone.
+std::vector<Group> read_rows(const Setting& document, const Setting& table,
+                             const Scenario& scenario, Attachments& attachments) {
+  Group all{.loss = read_group_channel(document, table, scenario, attachments)};
+  // A row's name holds two of the user's.
+  all.name = table["place"] ? table["name"].text() : read_item_name(table["name"]);
+  if (all.name.size() > 2 * kMaxNameBytes + 1) table["name"].refuse("is too long");
+  if (table["place"]) all.place = read_item_name(table["place"]);
+  const std::map<std::size_t, double> shares = read_watches(table["watches"], scenario.video);
+  all.phones = table["phones"].whole(shares.size(), kMaxPhones);
+  if (table["coverage"]) all.coverage = table["coverage"].number(Bounds::above(0, 1));
+  if (table["assumed"]) all.assumed = read_assumed(table["assumed"], scenario, attachments);
+
+  std::vector<Group> rows;
+  double due = 0;
+  std::uint32_t dealt = 0;
+  for (const auto& [stream, share] : shares) {
+    Group& row = rows.emplace_back(all);
+    row.stream = stream;
+    row.target_layer = read_target(table["target_layer"], scenario.video, stream);
+    due += share * all.phones;
+    const std::uint32_t most = all.phones - dealt - (shares.size() - rows.size());
+    dealt += row.phones =
+        static_cast<std::uint32_t>(std::clamp<double>(std::round(due) - dealt, 1, most));
+    if (shares.size() == 1) continue;
+    row.place = all.name;
+    row.name += "/" + scenario.video.streams[stream].name;
+  }
+  return rows;
+}
+
+const std::string& place_name(const Group& group) {
+  return group.place.empty() ? group.name : group.place;
+}
+
+// The rows of a [[group]], or one of them, or all groups for "*" if that is among `names`.
+std::vector<std::size_t> read_group_name(const Setting& name, const std::vector<Group>& groups,
+                                         std::vector<std::string_view> names = {}) {
+  const auto others = std::ssize(names);
+  for (const Group& group : groups) {
+    if (!group.place.empty() && std::ranges::count(names, group.place) == 0)
+      names.insert(names.end() - others, group.place);
+    names.insert(names.end() - others, group.name);
+  }
+  const std::size_t chosen = name.choice(names);
+  std::vector<std::size_t> indices;
+  for (std::size_t index = 0; index < groups.size(); ++index) {
+    if (chosen + others >= names.size() || names[chosen] == groups[index].name ||
+        names[chosen] == groups[index].place)
+      indices.push_back(index);
+  }
+  return indices;
 }
 
 // In order, and each once.
 std::vector<std::size_t> read_group_list(const Setting& list, const std::vector<Group>& groups) {
-  std::vector<std::string_view> names(groups.size() + 1, "*");
-  std::ranges::transform(groups, names.begin(), &Group::name);
-  std::vector<bool> named(names.size());
-  for (const Setting& name : list.list(kMaxGroups)) named[name.choice(names)] = true;
-  std::vector<std::size_t> indices;
-  for (std::size_t index = 0; index < groups.size(); ++index) {
-    if (named[index] || named.back()) indices.push_back(index);
+  std::set<std::size_t> named;
+  for (const Setting& name : list.list(kMaxGroups)) {
+    for (const std::size_t group : read_group_name(name, groups, {"*"})) named.insert(group);
   }
-  return indices;
+  return {named.begin(), named.end()};
 }
 
 Scenario with_thresholds_of(const Setting& document, const Setting& changed, Scenario scenario) {
@@ -70,17 +148,22 @@ std::vector<Group> read_groups(const Setting& document, const Scenario& scenario
                                Attachments& attachments) {
   std::vector<Group> groups;
   std::uint32_t phones = 0;
+  std::set<std::string> names;
+  const auto claim = [&](const Setting& table, const std::string& name) {
+    if (!names.insert(name).second) table["name"].refuse("an earlier group has this name too");
+  };
   for (const Setting& table : document["group"].list(kMaxGroups)) {
-    Group group = read_group(document, table, scenario, attachments);
-    if (std::ranges::find(groups, group.name, &Group::name) != groups.end()) {
-      table["name"].refuse("an earlier group has this name too");
+    const std::vector<Group> rows = read_rows(document, table, scenario, attachments);
+    if (rows.size() > 1) claim(table, rows.front().place);
+    for (const Group& row : rows) {
+      claim(table, row.name);
+      groups.emplace_back(row).first_phone = std::exchange(phones, phones + row.phones);
     }
-    group.first_phone = phones;
-    phones += group.phones;
     if (phones > kMaxPhones) {
       table["phones"].refuse("takes the groups past the limit of " + counted(kMaxPhones, "phone"));
     }
-    groups.push_back(std::move(group));
+    if (groups.size() > kMaxGroups)
+      table["watches"].refuse("takes the groups past the limit of " + counted(kMaxGroups, "row"));
   }
   return groups;
 }
@@ -99,10 +182,10 @@ void assume_channels_of(const Setting& document, const Setting& changed, Scenari
   const Scenario believed = with_thresholds_of(document, changed, scenario);
   const std::vector<Setting> tables = document["group"].list(kMaxGroups);
   for (Group& group : scenario.groups) {
-    const auto table = std::ranges::find(tables, group.name,
+    const auto table = std::ranges::find(tables, place_name(group),
                                          [](const Setting& one) { return one["name"].text(); });
     if (table == tables.end()) {
-      document["group"].refuse("none is named " + in_quotes(group.name) +
+      document["group"].refuse("none is named " + in_quotes(place_name(group)) +
                                ", so there is no channel to freeze for it");
     }
     group.assumed = read_group_channel(document, *table, believed, attachments);

@@ -137,7 +137,7 @@ VideoPlayer read_player(const Setting& table, const Video& video) {
   VideoPlayer player;
   read_if_given(table["key_frame_every"], 1, kMaxSegments, player.key_frame_every);
   if (table["hold_s"]) player.hold_s = table["hold_s"].number({0, kLongestHoldS});
-  if (video.renditions && player != VideoPlayer()) {
+  if (std::ranges::any_of(video.streams, &VideoStream::renditions) && player != VideoPlayer()) {
     table.refuse("does not go with renditions, of which a phone decodes only the highest");
   }
   return player;
@@ -148,7 +148,7 @@ Scenario read_scenario(const Setting& document, Attachments& attachments) {
       "name",   "seed",    "segments", "segment_ms", "deadline_ms", "spread_ms", "packet_bytes",
       "budget", "promise", "plan_for", "protect",    "plan_ahead",  "air",       "shared_fades",
       "mode",   "video",   "coding",   "group",      "event",       "fault",     "shed_peaks"};
-  keys.insert(keys.end(), {"carrier", "overhead_bytes", "player"});
+  keys.insert(keys.end(), {"carrier", "overhead_bytes", "player", "stream"});
   if (attachments.are_stored()) keys.emplace_back("spread_edge");
   document.allow_only(keys);
   Scenario scenario;

@@ -65,7 +65,8 @@ std::optional<AirWindows> read_air(const Setting& table, const Scenario& scenari
                                    const Attachments& attachments);
 // The video also settles `segments`, if the document does not.
 void read_video(const Setting& document, Scenario& scenario, Attachments& attachments);
-void read_capping(const Setting& table, bool is_stored, Video& video);
+void read_capping(const Setting& table, Video& video);
+std::optional<Cap> read_cap(const Setting& table, bool is_stored, const Video& video);
 // As a run stores it, and as `plan` prints it.
 nlohmann::json cap_document(const Cap& cap);
 Coding read_coding(const Setting& table, const Scenario& scenario);

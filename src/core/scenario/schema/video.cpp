@@ -1,4 +1,4 @@
-// The [video] and [coding] tables.
+// The [video], [[stream]] and [coding] tables.
 #include <algorithm>
 #include <cmath>
 #include <numeric>
@@ -76,42 +76,112 @@ Field read_field(const Setting& field) {
   return static_cast<Field>(size);
 }
 
-}  // namespace
-
-void read_video(const Setting& document, Scenario& scenario, Attachments& attachments) {
-  const Setting table = document["video"];
-  table.allow_only({"layer_kbps", "layer_packets", "sizes", "columns", "files", "variation",
-                    "layering_overhead", "renditions", "capped", "keep_bytes", "cap"});
+// A video of that one stream.
+Video read_stream(const Setting& table, bool is_named, std::optional<std::uint32_t> segments,
+                  const Scenario& scenario, Attachments& attachments) {
+  std::vector<std::string_view> keys{
+      "layer_kbps",        "layer_packets", "sizes",  "columns",    "files", "variation",
+      "layering_overhead", "renditions",    "capped", "keep_bytes", "cap"};
+  if (is_named) keys.emplace_back("name");
+  table.allow_only(keys);
   const std::optional<std::string_view> key = table.at_most_one_of(kVideoSources);
   if (!key) table.refuse("needs " + one_of(kVideoSources));
   const Setting source = table[*key];
   if (table["columns"] && key != "sizes") table["columns"].refuse("applies only to sizes");
 
-  Video& video = scenario.video;
+  Video video;
   const bool renditions = table["renditions"] && table["renditions"].flag();
-  const auto segments = document["segments"] ? std::optional(scenario.segments) : std::nullopt;
   if (key == "layer_kbps") video.sizes = {sizes_from_rates(source, renditions, scenario)};
   if (key == "layer_packets") video.sizes = {sizes_from_packets(source, scenario)};
   if (key == "sizes")
     video.sizes = attachments.read_sizes(source, table["columns"], scenario.segment_ms);
   if (key == "files") video = attachments.read_files(source, segments);
-  if (key == "sizes" || key == "files") scenario.segments = segments.value_or(video.sizes.size());
 
+  VideoStream& stream = video.streams.front();
+  if (is_named) stream.name = read_item_name(table["name"]);
   if (const Setting variation = table["variation"]) {
-    video.variation = variation.number({0, 1});
-    if (key == "files" && video.variation > 0) variation.refuse("real files cannot vary in size");
+    stream.variation = variation.number({0, 1});
+    if (key == "files" && stream.variation > 0) variation.refuse("real files cannot vary in size");
   }
   if (const Setting overhead = table["layering_overhead"]) {
     video.layering_overhead = overhead.number(Bounds::below(0, 1));
   }
-  read_capping(table, attachments.are_stored(), video);
-  video.renditions = renditions;
+  read_capping(table, video);
+  stream.renditions = renditions;
   for (const LayerSizes& row : video.sizes) {
-    if (renditions && std::ranges::min(row) * (1 - video.variation) < 1) {
+    if (renditions && std::ranges::min(row) * (1 - stream.variation) < 1) {
       source.refuse("may leave a rendition empty in some segment, but each is a whole video");
     }
-    check_layer_bytes(source, std::ranges::max(row) * (1 + video.variation), scenario);
+    check_layer_bytes(source, std::ranges::max(row) * (1 + stream.variation), scenario);
   }
+  return video;
+}
+
+void check_agreement(const Setting& table, const Video& own, const Video& before) {
+  const auto must_agree = [&](std::string_view key, auto Video::*value) {
+    if (own.*value != before.*value) table[key].refuse("must be the same in every stream");
+  };
+  must_agree("capped", &Video::capped);
+  must_agree("keep_bytes", &Video::keep_bytes);
+  must_agree("layering_overhead", &Video::layering_overhead);
+  const VideoStream& stream = own.streams.front();
+  if (own.layering_overhead > 0 && stream.renditions != before.streams.front().renditions)
+    table["layering_overhead"].refuse("needs streams that are all layers or all renditions");
+  if (std::ranges::count(before.streams, stream.name, &VideoStream::name) > 0)
+    table["name"].refuse("an earlier stream has this name too");
+  if (before.layers() + own.layers() > kMaxLayers)
+    table.refuse("takes the streams past the limit of " + counted(kMaxLayers, "layer") + " in all");
+}
+
+// Each stream repeats its own rows, so tables of different lengths are written out for the run.
+void append_stream(const Setting& table, const Video& own, std::uint32_t segments, Video& all) {
+  const std::vector<LayerSizes> before = std::move(all.sizes);
+  const std::size_t fewer = std::min(before.size(), own.sizes.size());
+  std::size_t rows = std::max(before.size(), own.sizes.size());
+  if (rows % fewer > 0) rows = std::max<std::size_t>(rows, segments);
+  if (rows > kMaxSizeRows) {
+    table.refuse("must have as many rows as the other streams, in a run of over " +
+                 counted(kMaxSizeRows, "segment"));
+  }
+  all.sizes.assign(rows, {});
+  for (std::size_t row = 0; row < rows; ++row) {
+    all.sizes[row] = before[row % before.size()];
+    std::ranges::copy(own.sizes[row % own.sizes.size()], std::back_inserter(all.sizes[row]));
+  }
+  const auto first = static_cast<std::uint32_t>(before.front().size());
+  all.streams.emplace_back(own.streams.front()).first = first;
+  all.hashes.resize(std::max(all.hashes.size(), own.hashes.size()));
+  for (std::size_t row = 0; row < own.hashes.size(); ++row) {
+    all.hashes[row].resize(first);
+    std::ranges::copy(own.hashes[row], std::back_inserter(all.hashes[row]));
+  }
+}
+
+}  // namespace
+
+void read_video(const Setting& document, Scenario& scenario, Attachments& attachments) {
+  const bool are_named = static_cast<bool>(document["stream"]);
+  if (are_named && document["video"])
+    document["video"].refuse(
+        "conflicts with [[stream]]; give its keys to a stream, as in stream.*.capped");
+  const std::vector<Setting> tables =
+      are_named ? document["stream"].list(kMaxLayers) : std::vector{document["video"]};
+  const auto segments = document["segments"] ? std::optional(scenario.segments) : std::nullopt;
+  std::vector<std::uint32_t> lengths;
+  Video& video = scenario.video;
+  for (const Setting& table : tables) {
+    Video own = read_stream(table, are_named, segments, scenario, attachments);
+    if (table["sizes"] || table["files"]) lengths.push_back(own.sizes.size());
+    if (&table == &tables.front()) {
+      video = std::move(own);
+    } else {
+      check_agreement(table, own, video);
+      append_stream(table, own, segments.value_or(0), video);
+    }
+  }
+  if (!segments && !lengths.empty()) scenario.segments = std::ranges::min(lengths);
+  for (const Setting& table : tables)
+    video.cap = read_cap(table["cap"], attachments.are_stored(), video);
 }
 
 Coding read_coding(const Setting& table, const Scenario& scenario) {

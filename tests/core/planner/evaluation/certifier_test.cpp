@@ -179,7 +179,7 @@ TEST(Certifier, ProvesAnyPlanForOnATraceWhereSizesVary) {
   for (std::size_t packet = 0; packet < lost.size(); ++packet) lost[packet] = packet % 8 < 2;
   for (const Protect protect : {Protect::kWorstPhone, Protect::kGroup}) {
     Scenario scenario = one_group({20}, replay_of(lost, 12.5), 200);
-    scenario.video.variation = 0.2;
+    scenario.video.streams[0].variation = 0.2;
     scenario.shed_peaks = true;
     scenario.protect = protect;
     scenario.promise = 0.999999;

@@ -107,7 +107,7 @@ TEST(Certifier, BoundsTheWeightedSumOverAnyCasesAndPhonesClosely) {
   for (const std::uint32_t segments : {1, 3, 20}) {
     Scenario scenario = one_group({20, 30}, {TimedBursts{{0.1, 0.25}, 100}}, 130);
     scenario.segments = segments;
-    scenario.video.variation = 0.3;
+    scenario.video.streams[0].variation = 0.3;
     scenario.spread_ms = 0;
     scenario.coding.packets = {55, 75};
     scenario.groups[0].loss.corrupt = 1e-4;
@@ -119,7 +119,8 @@ TEST(Certifier, BoundsTheWeightedSumOverAnyCasesAndPhonesClosely) {
     double truth = 0;
     for (std::size_t index = 0; index < run.classes().size(); ++index) {
       for (const auto& [phone, weight] : promise.phones) {
-        const Reach reach = reach_at(run.broadcast(index), phone, 2, {0.02, 600 / segments, index});
+        const Reach reach =
+            reach_at(run.broadcast(index, 0), phone, 2, {0.02, 600 / segments, index});
         truth += run.classes()[index].share * weight * (1 - reach.chance.back());
       }
     }

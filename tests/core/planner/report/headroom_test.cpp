@@ -57,8 +57,8 @@ TEST(Headroom, TheLineOfQualityFallsAsPhonesDo) {
   crowd.events.clear();
   crowd.groups = {crowd.groups.back()};
   crowd.groups[0].first_phone = 0;
-  for (const auto& [loss, reach] : quality_by_loss(crowd, crowd.groups[0].loss, plan.allocation,
-                                                   std::array{0.55, 0.6, 0.7, 0.75})) {
+  for (const auto& [loss, reach] :
+       quality_by_loss(crowd, crowd.groups[0], plan.allocation, std::array{0.55, 0.6, 0.7, 0.75})) {
     std::get<TimedBursts>(crowd.groups[0].loss.process).loss = {loss, loss};
     Phones phones(crowd);
     double bytes = 0;
@@ -69,7 +69,7 @@ TEST(Headroom, TheLineOfQualityFallsAsPhonesDo) {
         bytes += std::accumulate(sizes.begin(), sizes.begin() + phones.play(phone).layer, 0.0);
     }
     const double kbps = 8 * bytes / kSegments / kPhones / crowd.segment_ms;
-    EXPECT_NEAR(reach.mean_kbps(crowd, sizes) / kbps, 1, 0.07) << loss;
+    EXPECT_NEAR(reach.mean_kbps(crowd, crowd.groups[0], sizes) / kbps, 1, 0.07) << loss;
   }
 }
 
@@ -115,10 +115,10 @@ TEST(Headroom, QualityFallsAsLossGrows) {
   const Planner planner(given);
   const Scenario& scenario = planner.scenario();
   const std::vector<QualityAtLoss> curve =
-      quality_by_loss(scenario, scenario.groups[0].loss, assess(planner).limiting.allocation,
+      quality_by_loss(scenario, scenario.groups[0], assess(planner).limiting.allocation,
                       std::array{0.0, 0.45, 1.0});
-  EXPECT_NEAR(curve[0].reach.mean_kbps(scenario, scenario.video.sizes[0]), 120 * 16 * 8 / 1000.0,
-              1e-3);
+  EXPECT_NEAR(curve[0].reach.mean_kbps(scenario, scenario.groups[0], scenario.video.sizes[0]),
+              120 * 16 * 8 / 1000.0, 1e-3);
   EXPECT_NEAR(curve[1].reach.chance.back(), 0.5, 0.15);
   EXPECT_EQ(curve[2].reach.chance.back(), 0);
 }

@@ -39,7 +39,7 @@ TEST(Unicast, IsSparedTheLayeringOverhead) {
 TEST(Unicast, SendsOnlyTheRenditionThatIsWanted) {
   Scenario scenario = one_group({20, 30}, independent(0), 100);
   scenario.video.layering_overhead = 0.25;
-  scenario.video.renditions = true;
+  scenario.video.streams[0].renditions = true;
   EXPECT_NEAR(slots_per_phone(scenario), 30, 1e-6);
 }
 

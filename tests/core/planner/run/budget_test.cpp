@@ -65,7 +65,7 @@ TEST(Budget, AShorterSpreadKeepsTheBitrateOfSegmentsOfAllSizes) {
     Scenario scenario{.segments = 100,
                       .budget = budget,
                       .shed_peaks = true,
-                      .video{.sizes = {{37'500, 87'500, 37'500}}, .variation = 0.4},
+                      .video{.sizes = {{37'500, 87'500, 37'500}}, .streams = {{.variation = 0.4}}},
                       .coding{.scheme = Scheme::kSystematic},
                       .groups{{.name = "tier",
                                .phones = 3000,
@@ -207,7 +207,7 @@ TEST(Budget, TheLimitingSegmentIsNotAlwaysTheLargest) {
 
 TEST(Budget, TheSmallestForARunIsEnoughForEachOfItsSegments) {
   Scenario scenario = one_group({20, 10, 40}, fades(0.2, 30), 1);
-  scenario.video.variation = 0.55;
+  scenario.video.streams[0].variation = 0.55;
   scenario.budget = *assess(Planner(scenario)).min_budget;
   const Planner planner(scenario);
   for (std::uint32_t segment = 0; segment < scenario.segments; ++segment)

@@ -32,7 +32,7 @@ TEST(CodeChoice, CostsNoMoreBitrateWhereSizesVary) {
   for (const auto& [budget, variation] : {std::pair{440, 0.2}, {460, 0.1}}) {
     Scenario scenario = example("bad-day", {"segments=100", "shed_peaks=true"});
     scenario.budget = budget;
-    scenario.video.variation = variation;
+    scenario.video.streams[0].variation = variation;
     Scenario dense = scenario;
     dense.coding.scheme = Scheme::kSystematic;
     EXPECT_GT(assess(Planner(scenario)).mean_kbps,
@@ -53,7 +53,7 @@ TEST(CodeChoice, ShufflesOnTracesAndStepsInCoversAndForUnforeseenSizes) {
     Scenario scenario = one_group({40, 60}, loss, 300);
     scenario.spread_ms = 0;
     scenario.segments = std::holds_alternative<IndependentLoss>(loss.process) ? 200 : 3;
-    scenario.video.variation = 0.3;
+    scenario.video.streams[0].variation = 0.3;
     const Planner planner(scenario);
     for (std::uint32_t segment = 0; segment < scenario.segments; ++segment)
       ASSERT_TRUE(is_all_shuffled(plan_of(planner, segment))) << segment;
@@ -111,7 +111,7 @@ TEST(CodeChoice, ALargerBudgetIsAdvisedWhereItsCodeIsMuchFaster) {
 TEST(CodeChoice, ASegmentIsDenseWhereItsCoverIs) {
   Scenario scenario = one_group({600}, independent(0), 1);
   scenario.segments = 1000;
-  scenario.video.variation = 0.9;
+  scenario.video.streams[0].variation = 0.9;
   scenario.budget = min_budget(scenario).value() + 3;
   const Planner planner(scenario);
   Policy policy = planner.memory().run().policy();

@@ -14,7 +14,7 @@ namespace {
 Scenario small_crowd() {
   Scenario scenario = one_group({20, 40}, fades(0.2, 80), 200);
   scenario.groups[0].phones = 20;
-  scenario.video.variation = 0.2;
+  scenario.video.streams[0].variation = 0.2;
   return scenario;
 }
 

@@ -62,7 +62,7 @@ TEST(EachSegment, KeepsThePromisesInTheSlotsOfALargerOne) {
   Scenario scenario = one_group({12, 20, 50}, fades(0.05, 20), 1);
   scenario.groups.push_back({"far", 10'000, 10'000, 1, 1, fades(0.3, 60)});
   scenario.segments = 200;
-  scenario.video.variation = 0.5;
+  scenario.video.streams[0].variation = 0.5;
   expect_each_segment_keeps_promises(scenario);
 }
 
@@ -80,7 +80,7 @@ TEST(EachSegment, SegmentsOfOtherShapesNeedNoMoreTogetherThanAlone) {
 TEST(EachSegment, HasACoverThatIsNoSmallerAndIsEmptyInTheSameLayers) {
   Scenario scenario = one_group({40, 80, 160}, independent(0.1), 1000);
   scenario.segments = 3000;
-  scenario.video.variation = 0.5;
+  scenario.video.streams[0].variation = 0.5;
   scenario.video.sizes.push_back({0, 0, 900});
   const Planner planner(scenario);
   const Covers& covers = planner.memory().run().policy().tables->covers();

@@ -18,7 +18,7 @@ Scenario rough(std::uint64_t seed) {
   scenario.seed = seed;
   scenario.segments = 40;
   scenario.groups[0].phones = 60;
-  scenario.video.variation = 0.66;
+  scenario.video.streams[0].variation = 0.66;
   return scenario;
 }
 

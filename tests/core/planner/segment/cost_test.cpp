@@ -11,7 +11,7 @@ namespace {
 // S180
 TEST(SegmentCost, MissingARenditionThatIsSmallerThanTheOneBelowGainsNothing) {
   Scenario scenario = one_group({50, 10}, independent(0.1), 200);
-  scenario.video.renditions = true;
+  scenario.video.streams[0].renditions = true;
   scenario.groups[0].target_layer = 1;
   const Problem problem(scenario);
   Policy policy = first_policy(problem, {{}, Profile::even(2)});
