@@ -193,7 +193,7 @@ class ExplainCommand : public Command {
     const RunDirectory run = RunDirectory::open(directory_);
     const Scenario& scenario = run.settings().scenario;
     const Replay replayed = replay(run, phone_, segment_);
-    const Group& group = scenario.groups[scenario.group_of(phone_)];
+    const Group& group = scenario.groups[replayed.group];
     const VideoStream& stream = scenario.video.streams[group.stream];
     if (dump_) dump_layers(stream, replayed, *dump_);
     if (json_) {

@@ -45,7 +45,7 @@ void print_groups(const Scenario& scenario, const Verdict& verdict) {
     const GroupTally& tally = verdict.totals.groups[index];
     rows.push_back(group_row(group, verdict, index));
     if (!all_present) rows.back().push_back(shown(tally.judged.share_of_scheduled()));
-    if (tally.rest.phones > 0) {
+    if (!tally.rest.is_empty()) {
       rows.push_back(counts_row("  outside coverage", group, tally.rest.counts));
     }
   }

@@ -14,12 +14,16 @@ Words = NDArray[np.uint64]
 
 
 def placements(seed: int, phones: slice) -> NDArray[np.float64]:
-    numbers = np.arange(phones.start, phones.stop, dtype=np.uint64)
-    state = np.full_like(numbers, PLACEMENT_STREAM)
+    fractions = first_draws(PLACEMENT_STREAM, seed, phones) >> np.uint64(64 - FRACTION_BITS)
+    return fractions.astype(np.float64) / 2.0**FRACTION_BITS
+
+
+def first_draws(stream: int, seed: int, keys: slice) -> Words:
+    numbers = np.arange(keys.start, keys.stop, dtype=np.uint64)
+    state = np.full_like(numbers, stream)
     for key in (np.full_like(numbers, seed), numbers):
         state = _next(state) ^ key
-    fractions = _next(_next(state)) >> np.uint64(64 - FRACTION_BITS)
-    return fractions.astype(np.float64) / 2.0**FRACTION_BITS
+    return _next(_next(state))
 
 
 def _next(state: Words) -> Words:

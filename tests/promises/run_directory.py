@@ -7,6 +7,7 @@ import sqlite3
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import zstandard
@@ -57,6 +58,7 @@ class Settings:
         for stream in scenario.get("stream", []):
             before[stream["name"]] = layers
             layers += len(stream["sizes"][0])
+        self.moves: list[dict[str, Any]] = scenario.get("move", [])
         self.phones = 0
         self.groups: list[Group] = []
         for group in scenario["group"]:

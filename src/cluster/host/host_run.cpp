@@ -46,7 +46,7 @@ HostRun::HostRun(Loop& loop, Metrics& metrics, RunSettings settings, std::uint32
                  ContactWatch& watch, HostRunHandlers handlers, std::uint32_t hosts_here)
     : loop_(loop),
       settings_(std::move(settings)),
-      targets_(targets_by_seat(settings_, host)),
+      host_(host),
       watch_(watch),
       handlers_(std::move(handlers)),
       restarts_(metrics.counter("host_receiver_restarts_total", "Receivers started again")),
@@ -336,7 +336,8 @@ Absence HostRun::own_absence_in(const Turn& turn) const {
 void HostRun::note_absences(Batch& batch, const Turn& turn) {
   batch.mark_absent(own_absence_in(turn));
   if (!batch.missing_slots.empty()) return;
-  if (turn.segment < in_turn_at_leap_) batch.mark_frozen(targets_);
+  if (turn.segment < in_turn_at_leap_)
+    batch.mark_frozen(targets_by_seat(settings_, host_, turn.segment));
   const Interval times = turn_of(scenario_, turn.segment);
   const Instant from = turn.opening(scenario_);
   const Instant deadline = turn.ends + scenario_.deadline_of(turn.segment) - times.to;

@@ -91,7 +91,7 @@ class HostRun {
   const RunSettings settings_;
   const Scenario& scenario_ = settings_.scenario;
   const FeedSchedule schedule_{scenario_};
-  const std::vector<std::uint32_t> targets_;
+  const std::uint32_t host_;
   ContactWatch& watch_;
   HostRunHandlers handlers_;
   Counter& restarts_;

@@ -24,6 +24,7 @@ enum class Stream : std::uint64_t {
   kShuffle,
   kShuffledRows,
   kRadioLink,
+  kMoves,
 };
 
 // SplitMix64 (Steele, Lea and Flood, 2014). Its multiplications make it non-linear over GF(2),

@@ -35,7 +35,7 @@ void CrowdChannel::add(const Source& source, SlotWords lost, const auto& mark_lo
 }
 
 void CrowdChannel::draw(std::uint32_t phone, Reception& reception) {
-  const GroupBlock& block = block_of(scenario_.group_of(phone));
+  const GroupBlock& block = block_of(group_of(phone));
   const double place = placement(scenario_.seed, phone);
   reception.receive(scenario_.budget, [&](SlotWords lost) {
     draw_own_losses(block.sources.front(), phone, place, lost);

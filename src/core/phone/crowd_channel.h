@@ -10,6 +10,7 @@
 #include "core/base/ranges.h"
 #include "core/channel/block_sampler.h"
 #include "core/channel/reception.h"
+#include "core/scenario/moves.h"
 #include "core/scenario/scenario.h"
 
 namespace layercast::inline phone {
@@ -27,6 +28,11 @@ class CrowdChannel {
   // Turns to a segment. `slots_by_mode` must stay valid meanwhile. A slot that is in none of them
   // counts as heard if any mode might be heard in it. Learning one slot's mode changes no other.
   void tune(std::uint32_t segment, std::span<const Slots> slots_by_mode = {});
+
+  // The one that it is in during this segment.
+  std::size_t group_of(std::uint32_t phone) const {
+    return itinerary_.group_at(scenario_.group_of(phone), phone, segment_);
+  }
 
   // Reuses the memory of `reception`.
   void draw(std::uint32_t phone, Reception& reception);
@@ -65,6 +71,7 @@ class CrowdChannel {
   std::uint64_t slots_in_mode(std::size_t mode, std::size_t word) const;
 
   const Scenario& scenario_;
+  Itinerary itinerary_{scenario_};
   BlockSampler sampler_;
   std::uint32_t segment_ = 0;
   std::span<const Slots> slots_by_mode_;

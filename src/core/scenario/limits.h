@@ -15,6 +15,8 @@ inline constexpr std::uint32_t kMaxDeadlineMs = 600'000;
 inline constexpr std::uint32_t kMaxPlanAhead = 10'000;
 inline constexpr std::uint32_t kMaxFaults = 10'000;
 inline constexpr std::uint32_t kMaxEvents = 1'000;
+// A [[move]] counts once for each stream that its phones watch.
+inline constexpr std::uint32_t kMaxMoves = 1'000;
 inline constexpr std::uint32_t kMaxModes = 16;
 inline constexpr double kLongestHoldS = 86'400;
 inline constexpr double kLongestRunS = double{kMaxSegments} * kMaxSegmentMs / 1000;

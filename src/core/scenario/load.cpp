@@ -11,6 +11,7 @@
 #include "core/scenario/file/file_attachments.h"
 #include "core/scenario/file/trace_spots.h"
 #include "core/scenario/limits.h"
+#include "core/scenario/moves.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
@@ -100,6 +101,10 @@ void add_notes(const Scenario& scenario, std::vector<std::string>& notes) {
   };
   note_late(scenario.events, "event");
   note_late(scenario.faults, "fault");
+  if (Itinerary(scenario).stays().size() < scenario.moves.size())
+    notes.emplace_back(
+        "a move has no effect where no segment begins during it, or where its share is no whole "
+        "phone.");
 }
 
 // Gives each group the whole part of its exact share, and at least one phone. The rest go to the

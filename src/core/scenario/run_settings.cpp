@@ -211,6 +211,13 @@ Json document_of(const Scenario& scenario) {
   for (const Group& group : scenario.groups) table["group"].push_back(document_of(group, scenario));
   for (const ChannelEvent& event : scenario.events)
     table["event"].push_back(document_of(event, scenario));
+  for (const CrowdMove& move : scenario.moves) {
+    table["move"].push_back({{"at_s", move.at_s},
+                             {"for_s", move.for_s},
+                             {"from", scenario.groups[move.from].name},
+                             {"to", scenario.groups[move.to].name},
+                             {"share", move.share}});
+  }
   for (const Fault& fault : scenario.faults) table["fault"].push_back(document_of(fault));
   return table;
 }

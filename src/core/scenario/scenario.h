@@ -119,6 +119,8 @@ struct Group {
   std::size_t stream = 0;
   // The name of its [[group]], if that has several rows. They lie next to each other.
   std::string place;
+
+  const std::string& place_name() const { return place.empty() ? name : place; }
 };
 
 // Losses on top of some groups' own, for a while. The planner does not see them.
@@ -127,6 +129,18 @@ struct ChannelEvent {
   double for_s = 0;
   std::vector<std::size_t> groups;
   LossModel loss;
+
+  Duration start() const { return from_seconds(at_s); }
+  Duration end() const { return from_seconds(at_s + for_s); }
+};
+
+// For a while, a share of one group's own phones belongs to another group of the same stream.
+struct CrowdMove {
+  double at_s = 0;
+  double for_s = 0;
+  std::size_t from = 0;
+  std::size_t to = 0;
+  double share = 0;
 
   Duration start() const { return from_seconds(at_s); }
   Duration end() const { return from_seconds(at_s + for_s); }
@@ -206,6 +220,7 @@ struct Scenario {
   Coding coding;
   std::vector<Group> groups;
   std::vector<ChannelEvent> events;
+  std::vector<CrowdMove> moves;
   std::vector<Fault> faults;
   VideoPlayer player;
   Assumption assumption = Assumption::kNone;
@@ -217,6 +232,7 @@ struct Scenario {
   bool unrounded_events = false;
 
   std::uint32_t phones() const { return groups.back().first_phone + groups.back().phones; }
+  // Its own, which it is in unless it has moved.
   std::size_t group_of(std::uint32_t phone) const;
   // The first group of the same [[group]].
   std::size_t place_of(std::size_t group) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/scenario/moves.h"
 #include "results/evidence/gaps.h"
 
 namespace layercast::inline results {
@@ -13,13 +14,16 @@ constexpr Duration kDeadlineToRecord = std::chrono::seconds(3);
 
 }  // namespace
 
-std::vector<std::uint32_t> targets_by_seat(const RunSettings& settings, std::uint32_t host) {
+std::vector<std::uint32_t> targets_by_seat(const RunSettings& settings, std::uint32_t host,
+                                           std::uint32_t segment) {
   const Scenario& scenario = settings.scenario;
   const PhoneAssignment assignment = settings.assignment();
   std::vector<std::uint32_t> targets(assignment.seats(host));
+  const Itinerary itinerary(scenario);
   for (std::uint32_t seat = 0; seat < targets.size(); ++seat) {
+    const std::uint32_t phone = assignment.phone_at(host, seat);
     targets[seat] =
-        scenario.groups[scenario.group_of(assignment.phone_at(host, seat))].target_layer;
+        scenario.groups[itinerary.group_at(scenario.group_of(phone), phone, segment)].target_layer;
   }
   return targets;
 }
@@ -47,7 +51,7 @@ HostClocks::HostClocks(const RunSettings& settings, const Holdings& holdings,
 void HostClocks::note_freeze(Batch& batch) const {
   const auto frozen = frozen_.find({batch.host, batch.incarnation});
   if (frozen != frozen_.end() && frozen->second.contains(batch.segment)) {
-    batch.mark_frozen(targets_by_seat(settings_, batch.host));
+    batch.mark_frozen(targets_by_seat(settings_, batch.host, batch.segment));
   }
 }
 
@@ -96,7 +100,7 @@ Absence HostClocks::what_kept_readings_from(const Batch& batch, bool is_cut_off)
 void HostClocks::demand_confirmation(Batch& batch, bool is_cut_off) const {
   if (is_confirmed(batch)) return;
   const Absence absence = what_kept_readings_from(batch, is_cut_off);
-  const std::vector<std::uint32_t> targets = targets_by_seat(settings_, batch.host);
+  const std::vector<std::uint32_t> targets = targets_by_seat(settings_, batch.host, batch.segment);
   for (std::size_t seat = 0; seat < batch.outcomes.size(); ++seat) {
     Outcome& outcome = batch.outcomes[seat];
     const bool may_be_absent = absence != Absence::kPresent &&

@@ -17,8 +17,9 @@
 
 namespace layercast::inline results {
 
-// The target layer of each of that host's phones.
-std::vector<std::uint32_t> targets_by_seat(const RunSettings& settings, std::uint32_t host);
+// The target layer of each of that host's phones, in that segment.
+std::vector<std::uint32_t> targets_by_seat(const RunSettings& settings, std::uint32_t host,
+                                           std::uint32_t segment);
 
 class HostClocks {
  public:

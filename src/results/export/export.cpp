@@ -7,6 +7,7 @@
 #include <charconv>
 #include <utility>
 
+#include "core/scenario/moves.h"
 #include "core/scenario/wording.h"
 #include "results/export/csv.h"
 #include "results/format/host_name.h"
@@ -100,6 +101,7 @@ std::uint64_t export_outcomes(const RunDirectory& run,
   for (std::uint32_t host = 0; host < assignment.hosts && !run.settings().simulated; ++host) {
     host_names[host] = host_name(host);
   }
+  const Itinerary itinerary(scenario);
   RowWriter rows(write, with_hosts);
   std::uint64_t unreported = 0;
 
@@ -112,7 +114,7 @@ std::uint64_t export_outcomes(const RunDirectory& run,
            ++phone) {
         const HostSeat place = assignment.seat_of(phone);
         if (const std::optional<Outcome> outcome = outcomes.at(place)) {
-          rows.add(phone, row_ends[index].of(*outcome));
+          rows.add(phone, row_ends[itinerary.group_at(index, phone, segment)].of(*outcome));
           if (with_hosts) rows.add_column(host_names[place.host]);
         } else {
           ++unreported;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/scenario/moves.h"
 #include "core/scenario/schema/schema.h"
 #include "results/export/json.h"
 #include "results/verdict/shedding.h"
@@ -57,6 +58,7 @@ Json group_json(const Scenario& scenario, const Verdict& verdict, std::size_t in
             {"phones", tally.judged_phones()}};
   if (const std::string& stream = scenario.video.streams[group.stream].name; !stream.empty())
     json["stream"] = stream;
+  if (!scenario.moves.empty()) json["visitors"] = tally.judged_visitors();
   json.update(counts_json(scenario, tally.judged));
   json["predicted"] = verdict.predicted.empty() || group.target_layer == 0
                           ? Json()
@@ -147,6 +149,19 @@ Json incidents_json(const Scenario& scenario, const Verdict& verdict) {
   return {{"channel_events", events},
           {"events", faults},
           {"unexplained_cost", cost_json(scenario, verdict.unexplained)}};
+}
+
+Json moves_json(const Scenario& scenario) {
+  const Itinerary itinerary(scenario);
+  Json moves = Json::array();
+  for (const Stay& stay : itinerary.stays()) {
+    moves.push_back({{"from", scenario.groups[stay.from].name},
+                     {"to", scenario.groups[stay.to].name},
+                     {"phones", stay.phones.count()},
+                     {"first_segment", stay.segments.begin},
+                     {"segments", stay.segments.size()}});
+  }
+  return moves;
 }
 
 Json quantiles_json(const Histogram& times) {
@@ -255,6 +270,7 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
             {"worst_phones", phones_json(scenario, verdict.worst.by_share)},
             {"longest_misses", phones_json(scenario, verdict.worst.by_longest_miss)}};
   json["trimmed"] = trimmed_json(scenario);
+  if (!scenario.moves.empty()) json["moves"] = moves_json(scenario);
   json.update(incidents_json(scenario, verdict));
   return json;
 }

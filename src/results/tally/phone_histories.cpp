@@ -1,5 +1,6 @@
 #include "results/tally/phone_histories.h"
 
+#include <utility>
 #include "core/scenario/source.h"
 #include "results/tally/playback.h"
 
@@ -82,12 +83,36 @@ void PhoneHistories::add_alike(std::uint32_t host, Outcome outcome) {
   add(host, std::vector(bands_.of_host(host).size(), outcome));
 }
 
-PhoneHistory PhoneHistories::of(std::uint32_t phone) const {
-  const auto [host, seat] = bands_.assignment().seat_of(phone);
-  const OfHost& phones = hosts_[host];
-  const Troubles& troubles = phones.troubles[seat];
-  return {bands_.of_seat(host, seat), phones.segments - troubles.away, troubles.misses,
-          troubles.stalls, phones.switches[seat]};
+void PhoneHistories::follow_movers() {
+  for (const auto& [phone, from] : bands_.movers()) {
+    const auto [host, seat] = bands_.assignment().seat_of(phone);
+    OfHost& phones = hosts_[host];
+    const auto known = left_.extract({bands_.of_seat(host, seat).group, phone});
+    LeftBehind there = known ? known.mapped() : LeftBehind();
+    there.troubles.away += phones.segments - there.since;
+    there.troubles.stalls.go_on_from(phones.troubles[seat].stalls);
+    left_[{from, phone}] = {std::exchange(phones.troubles[seat], there.troubles),
+                            std::exchange(phones.switches[seat], there.switches), phones.segments};
+  }
+}
+
+void PhoneHistories::for_each_in(
+    std::size_t group, const std::function<void(std::uint32_t, const PhoneHistory&)>& visit) const {
+  for (const Range members : bands_.members(group).ranges()) {
+    for (std::uint32_t phone = members.begin; phone < members.end; ++phone) {
+      const auto [host, seat] = bands_.assignment().seat_of(phone);
+      if (const Band& band = bands_.of_seat(host, seat); band.group == group) {
+        const OfHost& phones = hosts_[host];
+        const Troubles& troubles = phones.troubles[seat];
+        visit(phone, {band, phones.segments - troubles.away, troubles.misses, troubles.stalls,
+                      phones.switches[seat]});
+      } else if (const auto left = left_.find({group, phone}); left != left_.end()) {
+        const auto& [troubles, switches, since] = left->second;
+        visit(phone, {bands_.all()[bands_.number_in(group, phone)], since - troubles.away,
+                      troubles.misses, troubles.stalls, switches});
+      }
+    }
+  }
 }
 
 }  // namespace layercast::inline results

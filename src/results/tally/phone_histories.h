@@ -5,6 +5,8 @@
 #include <span>
 #include <vector>
 
+#include <functional>
+#include <map>
 #include "core/base/ranges.h"
 #include "core/phone/outcome.h"
 #include "results/tally/bands.h"
@@ -16,6 +18,11 @@ class Streaks {
  public:
   // In rising order.
   void add(std::uint32_t segment);
+  // If the other's last streak goes on here, it is no new one, and has its whole length.
+  void go_on_from(const Streaks& other) {
+    end_ = other.end_;
+    length_ = other.length_;
+  }
 
   std::uint32_t segments() const { return segments_; }
   std::uint32_t count() const { return count_; }
@@ -31,6 +38,7 @@ class Streaks {
   std::uint32_t longest_length_ = 0;
 };
 
+// Of one phone in one group. Its player goes with it, so a stall counts where it began.
 // A segment for which the phone was absent or unreported ends a streak, and is no switch.
 struct PhoneHistory {
   const Band& band;
@@ -52,7 +60,13 @@ class PhoneHistories {
   void add(std::uint32_t host, std::span<const Outcome> seats);
   void add_alike(std::uint32_t host, Outcome outcome);
 
-  PhoneHistory of(std::uint32_t phone) const;
+  // Before each segment's outcomes, once the bands have turned to it.
+  void follow_movers();
+
+  // For each phone that is in the group at any time, by rising number.
+  void for_each_in(
+      std::size_t group,
+      const std::function<void(std::uint32_t phone, const PhoneHistory&)>& visit) const;
   // What the phones of that band decoded and did not show.
   std::uint64_t unshown_bytes(std::size_t band) const { return unshown_bytes_[band]; }
 
@@ -62,6 +76,13 @@ class PhoneHistories {
     Streaks stalls;
     std::uint32_t away = 0;
   };
+  // Of a phone in a group that it has left.
+  struct LeftBehind {
+    Troubles troubles;
+    std::uint32_t switches = 0;
+    std::uint32_t since = 0;
+  };
+
   // By seat. An ordinary outcome touches only the 5 bytes of the first two.
   struct OfHost {
     std::vector<std::uint8_t> last_layers;
@@ -77,6 +98,8 @@ class PhoneHistories {
   const Scenario& scenario_;
   const Bands& bands_;
   std::vector<OfHost> hosts_;
+  // By group and phone.
+  std::map<std::pair<std::size_t, std::uint32_t>, LeftBehind> left_;
   std::vector<std::uint64_t> unshown_bytes_;
 };
 

@@ -31,9 +31,15 @@ std::uint32_t GroupTally::judged_phones() const {
   return phones;
 }
 
+std::uint32_t GroupTally::judged_visitors() const {
+  std::uint32_t visitors = 0;
+  for (const Band& band : bands) visitors += band.visitors;
+  return visitors;
+}
+
 const BandTally& GroupTally::worst_band() const {
   return *std::find_if(bands.rbegin(), bands.rend() - 1,
-                       [](const Band& band) { return band.phones > 0; });
+                       [](const Band& band) { return !band.is_empty(); });
 }
 
 Tally::Tally(const RunSettings& settings, const Bands& bands, std::set<std::uint32_t> written_off)
@@ -51,6 +57,7 @@ Tally::Tally(const RunSettings& settings, const Bands& bands, std::set<std::uint
 }
 
 void Tally::add(const SegmentOutcomes& outcomes, const SentLayers& sent) {
+  histories_.follow_movers();
   for (std::uint32_t host = 0; host < outcomes.hosts.size(); ++host) {
     if (outcomes.hosts[host].seats.empty()) {
       count_unreported(host);
@@ -139,7 +146,7 @@ std::vector<Counts> Tally::close_cells(const SentLayers& sent, Counts& all) {
   std::vector<Counts> judged(totals_.groups.size());
   for (std::size_t number = 0; number < cells_.size(); ++number) {
     const Band& band = bands_.all()[number];
-    if (band.phones == 0) continue;
+    if (band.is_empty()) continue;
     Counts counts = empty_cell(number, sent);
     const std::vector<double>& kbps = by_stream[scenario_.groups[band.group].stream];
     counts.kbps = std::inner_product(kbps.begin(), kbps.end(), counts.layers.begin(), 0.0);
@@ -155,11 +162,10 @@ std::vector<Counts> Tally::close_cells(const SentLayers& sent, Counts& all) {
 void Tally::complete(std::uint32_t index, GroupTally& tally) const {
   const Group& group = scenario_.groups[index];
   ShareSample sample = samples_[index];
-  for (std::uint32_t phone = group.first_phone; phone < group.first_phone + group.phones; ++phone) {
-    const PhoneHistory history = histories_.of(phone);
-    if (!history.band.judged) continue;
-    sample.add_phone(history.present - history.misses.segments(), history.present);
-  }
+  histories_.for_each_in(index, [&](std::uint32_t /*phone*/, const PhoneHistory& history) {
+    if (history.band.judged)
+      sample.add_phone(history.present - history.misses.segments(), history.present);
+  });
   if (group.target_layer > 0) tally.interval = sample.interval(rare_misses_.unmet(index));
   const auto viewer = [&](bool judged) {
     double kbps = 0;
@@ -169,10 +175,10 @@ void Tally::complete(std::uint32_t index, GroupTally& tally) const {
       kbps += band_counts_[number].kbps -
               8 * static_cast<double>(histories_.unshown_bytes(number)) / scenario_.segment_ms;
     }
-    return viewer_of(scenario_, group, judged, histories_, std::max(kbps, 0.0));
+    return viewer_of(scenario_, index, judged, histories_, std::max(kbps, 0.0));
   };
   tally.viewer = viewer(true);
-  if (tally.rest.phones > 0) tally.rest_viewer = viewer(false);
+  if (!tally.rest.is_empty()) tally.rest_viewer = viewer(false);
 }
 
 Totals Tally::totals() const {

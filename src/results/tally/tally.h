@@ -36,7 +36,9 @@ struct GroupTally {
   BandTally rest;
   std::optional<Viewer> rest_viewer;
 
+  // Its own, and those of other groups that are in it for a while.
   std::uint32_t judged_phones() const;
+  std::uint32_t judged_visitors() const;
   // The last that has any phones.
   const BandTally& worst_band() const;
 };

@@ -47,19 +47,18 @@ double mean_of_worst(std::vector<ViewerFigures>& phones, std::uint32_t count,
 
 }  // namespace
 
-std::optional<Viewer> viewer_of(const Scenario& scenario, const Group& group, bool judged,
+std::optional<Viewer> viewer_of(const Scenario& scenario, std::size_t group, bool judged,
                                 const PhoneHistories& histories, double kbps) {
   const double segment_s = to_seconds(scenario.times().frame_length());
   Viewing all;
   std::vector<ViewerFigures> phones;
-  for (std::uint32_t phone = group.first_phone; phone < group.first_phone + group.phones; ++phone) {
-    const PhoneHistory history = histories.of(phone);
-    if (history.band.judged != judged || history.present == 0) continue;
+  histories.for_each_in(group, [&](std::uint32_t /*phone*/, const PhoneHistory& history) {
+    if (history.band.judged != judged || history.present == 0) return;
     Viewing one;
     one.add(history, segment_s);
     all.add(history, segment_s);
     phones.push_back(one.figures());
-  }
+  });
   if (phones.empty()) return std::nullopt;
 
   Viewer viewer{.all = all.figures(),

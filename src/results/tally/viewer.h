@@ -31,7 +31,7 @@ struct Viewer {
 
 // Of the group's judged phones, or of the others. Nothing if none was ever present.
 // `kbps` is the sum of the bitrates that they showed, over all segments.
-std::optional<Viewer> viewer_of(const Scenario& scenario, const Group& group, bool judged,
+std::optional<Viewer> viewer_of(const Scenario& scenario, std::size_t group, bool judged,
                                 const PhoneHistories& histories, double kbps);
 
 }  // namespace layercast::inline results

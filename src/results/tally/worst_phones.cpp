@@ -36,10 +36,8 @@ WorstPhones find_worst_phones(const Scenario& scenario, const PhoneHistories& hi
   for (std::uint32_t index = 0; index < scenario.groups.size(); ++index) {
     const Group& group = scenario.groups[index];
     WorstPhones::OfGroup& of_group = worst.groups.emplace_back();
-    for (std::uint32_t phone = group.first_phone; phone < group.first_phone + group.phones;
-         ++phone) {
-      const PhoneHistory history = histories.of(phone);
-      if (history.misses.segments() == 0) continue;
+    histories.for_each_in(index, [&](std::uint32_t phone, const PhoneHistory& history) {
+      if (history.misses.segments() == 0) return;
       const JudgedPhone result{
           .phone = phone,
           .group = index,
@@ -51,7 +49,7 @@ WorstPhones find_worst_phones(const Scenario& scenario, const PhoneHistories& hi
       if (!of_group.worst || lower_share(result, *of_group.worst)) of_group.worst = result;
       enter(worst.by_share, result, lower_share);
       enter(worst.by_longest_miss, result, longer_miss);
-    }
+    });
   }
   return worst;
 }

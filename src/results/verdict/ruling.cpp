@@ -6,8 +6,10 @@
 #include <algorithm>
 #include <array>
 
+#include <utility>
 #include "core/base/bytes.h"
 #include "core/scenario/file/trace_spots.h"
+#include "core/scenario/moves.h"
 #include "results/verdict/shedding.h"
 #include "results/verdict/trimming.h"
 #include "results/verdict/words.h"
@@ -167,7 +169,7 @@ Sentences unseen_groups(const RunSettings& settings, const Verdict& verdict) {
     const GroupTally& tally = verdict.totals.groups[index];
     if (tally.judged.absent > 0 && tally.judged.present() == 0) {
       found.push_back(group.name + " was never present.");
-    } else if (tally.judged_phones() == 0 && group.target_layer > 0 &&
+    } else if (tally.judged_phones() + tally.judged_visitors() == 0 && group.target_layer > 0 &&
                !settings.keeps_unjudged_groups) {
       found.push_back(group.name + " needs more phones, for one to be within its coverage.");
     }
@@ -187,7 +189,7 @@ Sentences lacking_plans(const RunSettings& /*settings*/, const Verdict& verdict)
 
 void note_on_group(const Scenario& scenario, const Group& group, const GroupTally& tally,
                    Sentences& notes) {
-  if (tally.judged_phones() == 0) {
+  if (tally.judged_phones() + tally.judged_visitors() == 0) {
     notes.push_back(group.name + " has no phone to judge within its coverage.");
   }
   const auto* replay = std::get_if<TraceReplay>(&group.loss.process);
@@ -204,6 +206,24 @@ void note_on_group(const Scenario& scenario, const Group& group, const GroupTall
   }
 }
 
+// One for all streams of a [[move]].
+void note_on_moves(const Scenario& scenario, Sentences& notes) {
+  const Itinerary itinerary(scenario);
+  std::string last;
+  std::uint64_t phones = 0;
+  for (const Stay& stay : itinerary.stays()) {
+    const std::string way = fmt::format(
+        "from {} to {} for {}", scenario.groups[stay.from].place_name(),
+        scenario.groups[stay.to].place_name(), describe(RangeSet(stay.segments), "segment"));
+    if (std::exchange(last, way) != way) {
+      notes.emplace_back();
+      phones = 0;
+    }
+    phones += stay.phones.count();
+    notes.back() = fmt::format("{} went {}, and counted there.", counted(phones, "phone"), way);
+  }
+}
+
 Sentences notes_on(const RunSettings& settings, const Verdict& verdict) {
   const Scenario& scenario = settings.scenario;
   Sentences notes;
@@ -215,6 +235,7 @@ Sentences notes_on(const RunSettings& settings, const Verdict& verdict) {
   }
   if (const auto note = shedding_note(scenario, verdict.shed)) notes.push_back(*note);
   if (const auto note = trimming_note(scenario)) notes.push_back(*note);
+  note_on_moves(scenario, notes);
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     note_on_group(scenario, scenario.groups[index], verdict.totals.groups[index], notes);
   }

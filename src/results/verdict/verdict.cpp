@@ -141,7 +141,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   ReadAhead reader(run, extent);
   Evidence evidence(run, verdict);
   const ModeMix mix = mix_of(run, reader.segments());
-  const Bands bands(settings, mix);
+  Bands bands(settings, mix);
   Tally tally(settings, bands, evidence.written_off());
   FaultCosts faults(settings, bands, verdict.log.events, evidence.written_off(), extent,
                     reader.segments_aired());
@@ -152,6 +152,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
     const std::optional<Plan> plan = run.plan(segment);
     const SentLayers sent =
         plan ? SentLayers(run.settings().scenario.video, plan->allocation) : SentLayers();
+    bands.turn_to(segment);
     tally.add(outcomes, sent);
     if (plan) tally.add_plan(*plan);
     if (!settings.simulated) faults.add(outcomes, sent);

@@ -29,13 +29,12 @@ RangeSet slots_where(const Scenario& scenario, const auto& holds) {
 
 Reception receive(const Scenario& scenario, std::uint32_t phone, const Phones& phones,
                   Replay& replay) {
-  const std::size_t group = scenario.group_of(phone);
+  CrowdChannel channel(scenario);
+  channel.tune(replay.plan.segment, phones.slots_by_mode());
+  const std::size_t group = replay.group = channel.group_of(phone);
   ModeMix mix;
   mix.add(replay.plan.allocation);
   replay.mean_loss = mix.mean_loss(scenario.groups[group].loss, placement(scenario.seed, phone));
-
-  CrowdChannel channel(scenario);
-  channel.tune(replay.plan.segment, phones.slots_by_mode());
   Reception reception;
   if (scenario.channel_restarts) {
     reception = draw_restarting_channel(scenario, phone, replay.plan.segment);

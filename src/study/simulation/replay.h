@@ -23,6 +23,8 @@ struct Replay {
   // The slots that the phone's channel lost, and its mean loss under this plan, without events.
   RangeSet lost_slots;
   double mean_loss = 0;
+  // The one that the phone was in.
+  std::size_t group = 0;
   // Those of them that its whole group lost to shared fades.
   RangeSet shared_fade_slots;
   // The slots that were on air during an event that struck its group, by the event's index.

@@ -10,19 +10,21 @@ from promises.judge.export import Absence, Cause, Mask, Numbers, Outcomes
 from promises.judge.findings import Findings, Rule
 from promises.placement import placements
 from promises.run_directory import Group, Settings
+from promises.whereabouts import groups_by_segment
 
 
 @dataclass
 class Counts:
     """Of some phones of one group."""
 
-    phones: Numbers
     target_layer: int
     layers: Counter[int] = field(default_factory=Counter)
     misses_in_doubt: int = 0
+    scheduled: int = 0
 
-    def add(self, outcomes: Outcomes, counted: Mask) -> None:
-        phones = self.phones[counted[self.phones]]
+    def add(self, outcomes: Outcomes, members: Numbers, counted: Mask) -> None:
+        self.scheduled += len(members)
+        phones = members[counted[members]]
         layers = outcomes.layer[phones]
         in_doubt = (outcomes.cause[phones] == Cause.IN_DOUBT) & (layers < self.target_layer)
         self.misses_in_doubt += int(in_doubt.sum())
@@ -45,34 +47,38 @@ class Counts:
 
 
 class GroupTally:
-    def __init__(self, group: Group, seed: int) -> None:
-        phones = np.arange(group.phones.start, group.phones.stop)
-        covered = placements(seed, group.phones) < group.coverage
+    def __init__(self, group: Group) -> None:
         self.group = group
-        self.judged = Counts(phones[covered], group.target_layer)
-        self.outside = Counts(phones[~covered], group.target_layer)
+        self.judged = Counts(group.target_layer)
+        self.outside = Counts(group.target_layer)
         # The judged outcomes within the limits of promise 3, and the same in the simulation.
-        self.promised = Counts(phones[covered], group.target_layer)
-        self.simulated = Counts(phones[covered], group.target_layer)
+        self.promised = Counts(group.target_layer)
+        self.simulated = Counts(group.target_layer)
 
 
 class Tally:
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
-        self._groups = [GroupTally(group, settings.seed) for group in settings.groups]
+        self._groups = [GroupTally(group) for group in settings.groups]
+        self._placements = placements(settings.seed, slice(0, settings.phones))
+        self._whereabouts = groups_by_segment(settings)
         self._causes = np.zeros(len(Cause), np.int64)
         self._unreported = 0
 
     def add(self, run: Outcomes, simulated: Outcomes, promised: Mask) -> None:
-        """`promised` are the phones for which this segment lay within the limits of promise 3."""
+        """Takes the segments in order. `promised` are the phones within promise 3's limits."""
         present = (run.rows > 0) & (run.absent == Absence.PRESENT)
         self._unreported += int((run.rows == 0).sum())
         self._causes += np.bincount(run.cause[present], minlength=len(Cause))
-        for tally in self._groups:
-            tally.judged.add(run, present)
-            tally.outside.add(run, present)
-            tally.promised.add(run, present & promised)
-            tally.simulated.add(simulated, present & promised)
+        where = next(self._whereabouts)
+        for index, tally in enumerate(self._groups):
+            members = np.flatnonzero(where == index)
+            covered = self._placements[members] < tally.group.coverage
+            judged = members[covered]
+            tally.judged.add(run, judged, present)
+            tally.outside.add(run, members[~covered], present)
+            tally.promised.add(run, judged, present & promised)
+            tally.simulated.add(simulated, judged, present & promised)
 
     def check_share(self, findings: Findings) -> None:
         """Bad luck, which the simulation shares, is the planner's risk and no fault's doing.
@@ -112,7 +118,7 @@ class Tally:
     ) -> list[tuple[str, Any, Any]]:
         """What each is, as it was stated, and as it was counted."""
         counted = {
-            "scheduled": len(counts.phones) * self._settings.segments,
+            "scheduled": counts.scheduled,
             "present": counts.present,
             "reached": counts.reached,
             "layer_counts": [counts.layers[n] for n in range(len(stated["layer_counts"]))],
@@ -120,7 +126,7 @@ class Tally:
         return [(f"{key} of {whose}", stated[key], value) for key, value in counted.items()]
 
     def right_verdicts(self) -> list[str]:
-        judged = [tally.judged for tally in self._groups if tally.judged.phones.size]
+        judged = [tally.judged for tally in self._groups if tally.judged.scheduled]
         right = []
         if any(counts.surely_breaks(self._settings.promise) for counts in judged):
             right.append("broken")

@@ -10,6 +10,7 @@
 #include "core/base/parallel.h"
 #include "core/planner/evaluation/phone_sets.h"
 #include "core/planner/probability/chance.h"
+#include "core/scenario/moves.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -146,7 +147,7 @@ double sample_kbps(const Scenario& scenario, const PlannedRun& run, std::size_t 
   std::vector<double> bytes(scenario.groups.size());
   in_parallel(bytes.size(), threads_for(run.block().size()), [&](std::size_t index) {
     const Group& group = scenario.groups[index];
-    bytes[index] = group.phones * sample_reach(run, placed, group, 1, 0).bytes;
+    bytes[index] = mean_phones(scenario, group) * sample_reach(run, placed, group, 1, 0).bytes;
   });
   return std::accumulate(bytes.begin(), bytes.end(), 0.0) / scenario.phones() * 8 /
          scenario.segment_ms;

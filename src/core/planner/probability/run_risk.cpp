@@ -9,6 +9,7 @@
 
 #include "core/base/portable_math.h"
 #include "core/planner/probability/chance.h"
+#include "core/scenario/moves.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -178,7 +179,9 @@ double risk_as_sampled(const Scenario& scenario, const Group& group, const Group
   // Segments that are shed come off what the run allows.
   const double shed = std::round(failure.shed * scenario.segments);
   const double segments = scenario.segments - shed;
-  const double phones = std::max(1.0, std::round(group.phones * group.coverage));
+  // Phones that leave make the sample smaller. Visitors are not counted on.
+  const double staying = std::min<double>(group.phones, mean_phones(scenario, group));
+  const double phones = std::max(1.0, std::round(staying * group.coverage));
   const double tries = phones * segments;
   const double allowed = phones * (scenario.segments * (1 - scenario.promise) - shed);
   const double most = std::min(std::floor(allowed + kRounding), tries - 1);

@@ -7,6 +7,7 @@
 #include "core/planner/evaluation/group_failure.h"
 #include "core/planner/evaluation/run_reach.h"
 #include "core/planner/probability/chance.h"
+#include "core/scenario/moves.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -145,8 +146,8 @@ Prediction predict(const Scenario& scenario, const PlannedRun& run,
     add_risk(scenario, run, group, its);
   });
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
-    prediction.mean_kbps +=
-        prediction.groups[index].mean_kbps * scenario.groups[index].phones / scenario.phones();
+    prediction.mean_kbps += prediction.groups[index].mean_kbps *
+                            mean_phones(scenario, scenario.groups[index]) / scenario.phones();
     prediction.risk =
         either(prediction.risk, prediction.groups[index].risk - prediction.groups[index].cell_risk);
   }

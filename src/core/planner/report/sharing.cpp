@@ -22,6 +22,7 @@ Scenario with_only(const Scenario& scenario, std::size_t stream) {
   alone.video.sizes.clear();
   for (std::uint32_t segment = 0; segment < scenario.segments; ++segment)
     alone.video.sizes.push_back(own(uncut_sizes(scenario, segment)));
+  alone.moves.clear();
   alone.coding.packets.clear();
   alone.coding.density = own(scenario.coding.density);
   alone.coding.modes = own(scenario.coding.modes);

@@ -10,6 +10,7 @@
 #include "core/planner/probability/chance.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/sampling/path_set.h"
+#include "core/scenario/moves.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -51,7 +52,8 @@ std::vector<std::pair<std::size_t, WeightedPhone>> crowd_phones(const Scenario& 
   constexpr double kLanesInAll = 24;
   constexpr std::size_t kFewGroups = 4;
   const auto share_of = [&](const Group& group) {
-    return std::max(std::round(1000.0 * group.phones / scenario.phones()), 0.1) / 1000;
+    return std::max(std::round(1000 * mean_phones(scenario, group) / scenario.phones()), 0.1) /
+           1000;
   };
   double roots = 0;
   for (const Group& group : scenario.groups) roots += std::sqrt(share_of(group));

@@ -1,4 +1,4 @@
-// The [[group]] and [[event]] tables.
+// The [[group]], [[event]] and [[move]] tables.
 #include <algorithm>
 
 #include <cmath>
@@ -97,10 +97,6 @@ std::vector<Group> read_rows(const Setting& document, const Setting& table,
   return rows;
 }
 
-const std::string& place_name(const Group& group) {
-  return group.place.empty() ? group.name : group.place;
-}
-
 // The rows of a [[group]], or one of them, or all groups for "*" if that is among `names`.
 std::vector<std::size_t> read_group_name(const Setting& name, const std::vector<Group>& groups,
                                          std::vector<std::string_view> names = {}) {
@@ -142,6 +138,29 @@ Scenario with_thresholds_of(const Setting& document, const Setting& changed, Sce
   return scenario;
 }
 
+// One for each stream that the phones watch.
+std::vector<CrowdMove> read_move(const Setting& table, const Scenario& scenario) {
+  table.allow_only({"at_s", "for_s", "from", "to", "share"});
+  const std::vector<Group>& groups = scenario.groups;
+  const std::vector<std::size_t> rows = read_group_name(table["to"], groups);
+  std::vector<CrowdMove> moves;
+  for (const std::size_t from : read_group_name(table["from"], groups)) {
+    const std::size_t stream = groups[from].stream;
+    const auto to =
+        std::ranges::find(rows, stream, [&](std::size_t row) { return groups[row].stream; });
+    if (to == rows.end()) {
+      table["to"].refuse("does not watch " + in_quotes(scenario.video.streams[stream].name) +
+                         ", which the phones of " + in_quotes(groups[from].name) +
+                         " keep; add it to that group's watches");
+    }
+    if (*to == from) table["to"].refuse("is the group that they come from");
+    moves.push_back({table["at_s"].number({0, kLongestRunS}),
+                     table["for_s"].number(Bounds::above(0, kLongestRunS)), from, *to,
+                     table["share"].number(kChance)});
+  }
+  return moves;
+}
+
 }  // namespace
 
 std::vector<Group> read_groups(const Setting& document, const Scenario& scenario,
@@ -177,15 +196,40 @@ ChannelEvent read_event(const Setting& table, const Scenario& scenario, Attachme
   return event;
 }
 
+std::vector<CrowdMove> read_moves(const Setting& list, const Scenario& scenario) {
+  constexpr double kRounding = 1e-9;
+  std::vector<CrowdMove> moves;
+  std::vector<Setting> tables;
+  for (const Setting& table : list.list(kMaxMoves)) {
+    std::ranges::copy(read_move(table, scenario), std::back_inserter(moves));
+    if (moves.size() > kMaxMoves)
+      table.refuse("passes the limit of " + counted(kMaxMoves, "move") + ", one for each stream");
+    tables.resize(moves.size(), table);
+  }
+  for (std::size_t index = 0; index < moves.size(); ++index) {
+    const CrowdMove& move = moves[index];
+    double away = 0;
+    for (const CrowdMove& other : moves) {
+      if (other.from == move.from && other.start() <= move.start() && move.start() < other.end())
+        away += other.share;
+    }
+    if (away <= 1 + kRounding) continue;
+    tables[index]["share"].refuse(
+        "and the other moves from " + in_quotes(scenario.groups[move.from].name) +
+        " at that time add up to " + to_text(away) + ", which is more than all");
+  }
+  return moves;
+}
+
 void assume_channels_of(const Setting& document, const Setting& changed, Scenario& scenario,
                         Attachments& attachments) {
   const Scenario believed = with_thresholds_of(document, changed, scenario);
   const std::vector<Setting> tables = document["group"].list(kMaxGroups);
   for (Group& group : scenario.groups) {
-    const auto table = std::ranges::find(tables, place_name(group),
+    const auto table = std::ranges::find(tables, group.place_name(),
                                          [](const Setting& one) { return one["name"].text(); });
     if (table == tables.end()) {
-      document["group"].refuse("none is named " + in_quotes(place_name(group)) +
+      document["group"].refuse("none is named " + in_quotes(group.place_name()) +
                                ", so there is no channel to freeze for it");
     }
     group.assumed = read_group_channel(document, *table, believed, attachments);

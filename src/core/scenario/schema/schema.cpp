@@ -148,7 +148,7 @@ Scenario read_scenario(const Setting& document, Attachments& attachments) {
       "name",   "seed",    "segments", "segment_ms", "deadline_ms", "spread_ms", "packet_bytes",
       "budget", "promise", "plan_for", "protect",    "plan_ahead",  "air",       "shared_fades",
       "mode",   "video",   "coding",   "group",      "event",       "fault",     "shed_peaks"};
-  keys.insert(keys.end(), {"carrier", "overhead_bytes", "player", "stream"});
+  keys.insert(keys.end(), {"carrier", "overhead_bytes", "player", "stream", "move"});
   if (attachments.are_stored()) keys.emplace_back("spread_edge");
   document.allow_only(keys);
   Scenario scenario;
@@ -176,6 +176,7 @@ Scenario read_scenario(const Setting& document, Attachments& attachments) {
       scenario.events.push_back(read_event(event, scenario, attachments));
     }
   }
+  if (document["move"]) scenario.moves = read_moves(document["move"], scenario);
   if (const Setting faults = document["fault"]) {
     for (const Setting& fault : faults.list(kMaxFaults))
       scenario.faults.push_back(read_fault(fault));

@@ -73,6 +73,7 @@ Coding read_coding(const Setting& table, const Scenario& scenario);
 std::vector<Group> read_groups(const Setting& document, const Scenario& scenario,
                                Attachments& attachments);
 ChannelEvent read_event(const Setting& table, const Scenario& scenario, Attachments& attachments);
+std::vector<CrowdMove> read_moves(const Setting& list, const Scenario& scenario);
 // Refuses any key that is neither a channel's nor among `other_keys`.
 LossModel read_channel(const Setting& table, std::vector<std::string_view> other_keys,
                        const Scenario& scenario, Attachments& attachments);
