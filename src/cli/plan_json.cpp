@@ -131,7 +131,7 @@ void print_plan_json(const PlanReport& report) {
              assessment.limiting_group.empty() ? Json() : Json(assessment.limiting_group)},
             {"limiting_segment", assessment.limiting.segment},
             {"risk", assessment.risk},
-            {"events_left_out", scenario.events.size()},
+            {"events_left_out", scenario.unplanned_events()},
             {"mean_kbps", assessment.mean_kbps},
             {"segment", report.shown.segment},
             {"layers", layers_json(scenario, report.shown)},
@@ -144,6 +144,15 @@ void print_plan_json(const PlanReport& report) {
   json["cap"] = report.cap ? Json(cap_document(*report.cap)) : Json();
   json["trimmed"] = trimmed_json(scenario);
   if (report.sharing) add_sharing(report, *report.sharing, json);
+  for (std::size_t part = 1; const EventPlan& plan : report.event_plans) {
+    Json events;
+    for (const std::size_t event : plan.events) events.push_back(event + 1);
+    const RunPart& its = assessment.parts[part++];
+    json["planned_events"].push_back({{"events", events},
+                                      {"segments", ranges_json(plan.segments)},
+                                      {"min_budget", or_null(its.min_budget)},
+                                      {"mean_kbps", its.mean_kbps}});
+  }
   if (report.cheaper) {
     json["cheaper_decoding"] = {{"budget", report.cheaper->budget},
                                 {"times_faster", report.cheaper->times_faster}};

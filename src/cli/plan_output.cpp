@@ -17,7 +17,8 @@ bool print_plan(const Planner& planner, const ScenarioRequest& request,
   const Progress progress = progress_line();
   PlanReport report{.assessment = assess(planner, progress),
                     .scenario = planner.scenario(),
-                    .sizes_vary = size_classes(planner.scenario()).size() > 1};
+                    .sizes_vary = size_classes(planner.scenario()).size() > 1,
+                    .event_plans = planner.event_plans()};
   const Assessment& assessment = report.assessment;
   const auto say = [&](const std::string& text) {
     if (options.json && !report.refused()) return;

@@ -36,6 +36,7 @@ struct PlanReport {
   Assessment assessment;
   const Scenario& scenario;
   bool sizes_vary;
+  std::span<const EventPlan> event_plans;
   SegmentView shown;
   Peaks peaks;
   std::optional<Cap> cap;

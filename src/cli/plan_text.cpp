@@ -240,7 +240,7 @@ void print_broadcast(const PlanReport& report) {
 
 void print_layers(const PlanReport& report) {
   const SegmentView& shown = report.shown;
-  if (report.sizes_vary) {
+  if (report.sizes_vary || !report.event_plans.empty()) {
     fmt::print("The plan of segment {}{}:\n", shown.segment,
                shown.segment == report.assessment.limiting.segment
                    ? ", which needs most (--segment N shows another)"
@@ -343,7 +343,7 @@ void print_video_headroom(const PlanReport& report) {
 }
 
 void print_prediction(const Scenario& scenario, const Prediction& prediction) {
-  const bool has_events = !scenario.events.empty();
+  const bool has_events = scenario.unplanned_events() > 0;
   constexpr double kLeastRiskShown = kAcceptedRisk / 1e5;
   std::vector<Row> rows{
       {"Group", "Phones", "Target", "Worst phone        ", "Mean phone        ", "Mean kbit/s"}};
@@ -431,6 +431,25 @@ std::string headline(const PlanReport& report) {
                      every_group(scenario));
 }
 
+void print_event_plans(const PlanReport& report) {
+  std::vector<Row> rows{{"Planned events", "In", "Smallest budget", "Mean kbit/s"}};
+  for (const RunPart& part : report.assessment.parts) {
+    Row row{"none", "the other segments", part.min_budget ? with_commas(*part.min_budget) : "none",
+            rounded(part.mean_kbps)};
+    if (rows.size() > 1) {
+      const EventPlan& plan = report.event_plans[rows.size() - 2];
+      RangeSet numbers;
+      for (const std::size_t event : plan.events) numbers.add(Range::only(event + 1));
+      row[0] = describe(numbers, "event");
+      row[1] = describe(plan.segments, "segment");
+    }
+    rows.push_back(std::move(row));
+  }
+  fmt::print("\n");
+  print_table(rows, 2);
+  fmt::print("Headrooms, seats and comparisons are for the plan without events.\n");
+}
+
 void print_cap(const PlanReport& report) {
   const Cap& cap = *report.cap;
   fmt::print("\nThe encoder's cap: {} in a segment, at {} for each source packet of {} bytes.\n",
@@ -481,11 +500,13 @@ void print_plan_text(const PlanReport& report) {
                is_frozen ? "On the channels" : "With the bursts");
     print_prediction(report.scenario, *assessment.with_bursts);
   }
-  if (!report.scenario.events.empty()) {
+  if (!report.event_plans.empty()) print_event_plans(report);
+  if (report.scenario.unplanned_events() > 0) {
     fmt::print(
         "All of this leaves out the scenario's {}, which may break a promise. `simulate` plays "
         "the run with events.\n",
-        counted(report.scenario.events.size(), "event"));
+        counted(report.scenario.unplanned_events(),
+                report.event_plans.empty() ? "event" : "unplanned event"));
   }
   print_headroom(report);
   print_sinr_headroom(report);

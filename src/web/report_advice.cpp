@@ -23,6 +23,10 @@ std::vector<std::string> settings_from(const Scenario& was, const AdvisedRun& ad
     set("coding.packets", coding.packets.empty() ? Json() : Json(coding.packets));
   }
   if (coding.scheme != was.coding.scheme) settings.emplace_back("coding.scheme=systematic");
+  for (std::size_t event = 0; event < was.events.size(); ++event) {
+    if (advised.events[event].planned != was.events[event].planned)
+      set("event." + std::to_string(event + 1) + ".planned", true);
+  }
   // A stored run does not say whether the user or the planner chose its bearers and its spread.
   // Under other settings the planner might choose others.
   const bool had_bearers = coding.bearers == Bearers::kFixed && !was.coding.modes.empty();
@@ -40,7 +44,7 @@ std::vector<std::string> settings_from(const Scenario& was, const AdvisedRun& ad
 }  // namespace
 
 Json advice_json(const Scenario& scenario) {
-  const auto [advice, left_out] = advise(scenario);
+  const auto [advice, left_out, planned] = advise(scenario);
   Json json{{"budget", nullptr}, {"settings", Json::array()}, {"left_out", Json::array()}};
   if (advice) {
     json.update({{"budget", advice->scenario.budget},
@@ -49,6 +53,12 @@ Json advice_json(const Scenario& scenario) {
                  {"mean_kbps", advice->mean_kbps},
                  {"layers_sent", advice->layers_sent},
                  {"risk", advice->risk > kAdvisedRisk ? Json(advice->risk) : Json()}});
+  }
+  if (planned) {
+    json["planned"] = {{"budget", planned->scenario.budget},
+                       {"settings", settings_from(scenario, *planned)},
+                       {"mean_kbps", planned->mean_kbps},
+                       {"risk", planned->risk > kAdvisedRisk ? Json(planned->risk) : Json()}};
   }
   for (const EventChannel& channel : left_out) {
     json["left_out"].push_back({{"group", channel.group}, {"events", channel.events}});

@@ -67,6 +67,13 @@ def test_it_mends_both_groups_that_an_event_struck(follower: Follower) -> None:
     assert all(0.99 < group["share"] < 1 for group in during["groups"])
 
 
+def test_it_offers_to_plan_the_event(follower: Follower) -> None:
+    follower.advised(SMALL_CELL + event("loss = 0.5"), *CROWD)
+    words = shlex.split(follower.browser.text(".finding pre ~ code"))
+    assert "event.1.planned=true" in words and "coding.scheme=systematic" not in words
+    assert follower.replayed(words)["channel_events"][0]["planned"]
+
+
 @pytest.mark.parametrize(
     "scenario",
     [

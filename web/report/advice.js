@@ -69,6 +69,18 @@ function settingsSentences(report, advice) {
   ];
 }
 
+/** @param {Advice} advice @returns {Content[]} */
+function plannedEventsSentences({ planned }) {
+  if (!planned) return [];
+  return [
+    " If you know when the events come, tell the planner instead. They then cost bitrate only " +
+      `while they last, and the mean phone gets ${kbps(planned.mean_kbps)} over the whole run, ` +
+      `in ${counted(planned.budget, "slot")}` +
+      `${planned.risk ? `, at a risk of up to ${Math.ceil(100 * planned.risk)}%` : ""}: `,
+    code(planned.settings.map((setting) => `--set ${shellWord(setting)}`).join(" ")),
+  ];
+}
+
 /** @param {RunReport} report @returns {Content[]} */
 function plannedFix(report) {
   const { advice } = report;
@@ -86,5 +98,6 @@ function plannedFix(report) {
     ...(fix.length > 0 ? fix : ["The plan needs no change. Run more segments. "]),
     !advice.risk ? "" : "Even so, the chance that bad luck breaks a run this short is " +
       `up to ${Math.ceil(100 * advice.risk)}%.`,
+    ...plannedEventsSentences(advice),
   ];
 }

@@ -38,6 +38,13 @@ function shareScaleDrawing(axis) {
 }
 
 /** @param {RunReport} report */
+function eventsLeftOut(report) {
+  const events = report.channel_events.filter(({ segments }) => segments > 0);
+  if (events.every(({ planned }) => planned)) return "";
+  return ` without the ${events.some(({ planned }) => planned) ? "unplanned " : ""}events`;
+}
+
+/** @param {RunReport} report */
 function promiseCard(report) {
   const axis = ninesAxis("", report.groups.flatMap((group) => [report.promise, group.share ?? 1,
     Math.min(report.promise, group.predicted ?? 1, ...group.confidence_interval ?? [])]));
@@ -52,7 +59,7 @@ function promiseCard(report) {
       term("group"), " was promised its ", term("target"), ` ${rung} in ` +
       `${exactPercent(report.promise)} of them: the dashed line. The dot is what it got, the ` +
       "band its ", term("95% interval"), ", and the cross what the planner predicted" +
-      `${runEvents(report).length > 0 ? " without the events" : ""}.`],
+      `${eventsLeftOut(report)}.`],
     row("", "", chart("The scale of the shares", shareScaleDrawing(axis))),
     ...report.groups.map((group) => row(
       element("span", named(group.name), " ", element("span.quiet", targetName(group))),

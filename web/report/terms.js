@@ -34,7 +34,8 @@ const TERMS = {
   coverage: "A group may leave its worst-placed phones out of the promise.",
   stall: "One or more segments in a row in which a phone has no layer, and so no picture.",
   switch: "A change of layer from one segment to the next.",
-  event: "Extra loss for some groups for a while, such as at half-time. The planner is not told.",
+  event: "Extra loss for some groups for a while, such as at half-time. The planner is told " +
+    "only of one that the scenario calls planned.",
   fault: "A machine of the rehearsal was killed, paused or cut off, on purpose or not. Towers " +
     "send the packets, hosts play the phones, stores hold the plans and collectors the outcomes.",
 };

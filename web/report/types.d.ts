@@ -175,6 +175,7 @@ interface ChannelEvent {
   segments: number;
   // What it adds for the worst phone, in the worst mode.
   worst_loss: number;
+  planned?: true;
   corrupt: number;
   phones_missed: number;
   missed: number;
@@ -206,6 +207,8 @@ interface Advice {
   risk?: number | null;
   // The groups, and their events, for which no budget is enough. Both are numbered from 0.
   left_out: { group: number; events: number[] }[];
+  // Another way, which tells the planner of the events. Its bitrate is over the whole run.
+  planned?: { budget: number; settings: string[]; mean_kbps: number; risk: number | null };
 }
 
 interface RunReport {

@@ -15,6 +15,8 @@ struct BroadcastPlan::State {
     const Video& video = loaded.scenario.video;
     if (video.streams.size() > 1) throw BadInput("the library cannot send several streams");
     if (video.has_only_renditions()) throw BadInput("the library cannot send renditions");
+    if (loaded.scenario.unplanned_events() < loaded.scenario.events.size())
+      throw BadInput("the library cannot send planned events");
     return loaded.scenario;
   }
 

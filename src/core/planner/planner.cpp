@@ -1,6 +1,8 @@
 #include "core/planner/planner.h"
 
+#include <algorithm>
 #include "core/coding/encoder.h"
+#include "core/planner/run/event_timeline.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/video/cap_choice.h"
 
@@ -21,7 +23,7 @@ Plan plan_with(const Planner& planner, RunId run, std::uint32_t segment,
             .packet_bytes = scenario.packet_bytes,
             .seed = scenario.seed,
             .allocation = std::move(allocation),
-            .predicted = planner.memory().decision().successes_when_sent};
+            .predicted = planner.memory_for(segment).decision().successes_when_sent};
   for (std::size_t group = 0; group < scenario.groups.size(); ++group) {
     const Group& its = scenario.groups[group];
     if (scenario.ladder_of(its).highest_sent(plan.allocation) < its.target_layer)
@@ -34,39 +36,78 @@ Plan plan_with(const Planner& planner, RunId run, std::uint32_t segment,
 
 }  // namespace
 
-Planner::Planner(const Scenario& scenario, const Progress& progress)
-    : memory_(memory_under_cap(scenario, progress)) {}
+Planner::Planner(const Scenario& scenario, const Progress& progress) {
+  if (const std::optional<Scenario> settled = settled_for_events(scenario)) {
+    given_ = scenario;
+    join(*settled, "");
+  } else {
+    memory_ = memory_under_cap(scenario, progress);
+  }
+}
 
-Planner::Planner(const Scenario& scenario, std::string_view hint)
-    : memory_(std::make_shared<Memory>(
-          scenario,
-          FixedSpread{scenario.spread_ms,
-                      scenario.spread_ms ? std::optional(scenario.spread_edge) : std::nullopt},
-          hint)) {}
+Planner::Planner(const Scenario& scenario, std::string_view hint) {
+  const std::optional<Scenario> settled =
+      scenario.spread_ms ? std::nullopt : settled_for_events(scenario);
+  join(settled ? *settled : scenario, hint);
+}
+
+void Planner::join(const Scenario& scenario, std::string_view hint) {
+  const FixedSpread fixed{scenario.spread_ms,
+                          scenario.spread_ms ? std::optional(scenario.spread_edge) : std::nullopt};
+  memory_ = std::make_shared<Memory>(scenario, fixed, hint);
+  const std::vector<StruckSegments> all = struck_by_planned_events(scenario);
+  for (const std::string& its_hint : event_hints(hint, all.size())) {
+    const StruckSegments& struck = all[event_plans_.size()];
+    event_plans_.push_back(
+        {struck, std::make_shared<const Planner>(under_events(scenario, struck), its_hint)});
+  }
+}
+
+Planner::Memory& Planner::memory_for(std::uint32_t segment) const {
+  for (const EventPlan& plan : event_plans_) {
+    if (plan.segments.contains(segment)) return plan.planner->memory();
+  }
+  return *memory_;
+}
+
+std::vector<Planner::Memory*> Planner::memories() const {
+  std::vector<Memory*> all{memory_.get()};
+  for (const EventPlan& plan : event_plans_) all.push_back(&plan.planner->memory());
+  return all;
+}
+
+const Scenario& Planner::given() const { return given_ ? *given_ : memory_->given(); }
 
 Planner::~Planner() = default;
 
 const Scenario& Planner::scenario() const { return memory_->settled(); }
 
 Plan Planner::plan(RunId run, std::uint32_t segment, std::span<const Bytes> layers) const {
-  return plan_with(*this, run, segment, layers, memory_->allocation(sizes_of(layers)));
+  return plan_with(*this, run, segment, layers, memory_for(segment).allocation(sizes_of(layers)));
 }
 
 std::optional<Plan> Planner::promised_plan(RunId run, std::uint32_t segment,
                                            std::span<const Bytes> layers) const {
   const LayerSizes sizes = sizes_of(layers);
-  if (is_insisted_on(memory_->given()) || (memory_->foresaw(sizes) && memory_->keeps_promises()))
+  Memory& memory = memory_for(segment);
+  if (is_insisted_on(memory.given()) || (memory.foresaw(sizes) && memory.keeps_promises()))
     return plan(run, segment, layers);
-  std::optional<Allocation> alone = memory_->certified_alone(sizes);
+  std::optional<Allocation> alone = memory.certified_alone(sizes);
   if (!alone) return std::nullopt;
   return plan_with(*this, run, segment, layers, *std::move(alone));
 }
 
-std::string Planner::hint() const { return serialize(memory_->decision()); }
+std::string Planner::hint() const {
+  std::vector<std::string> of_events;
+  of_events.reserve(event_plans_.size());
+  for (const EventPlan& plan : event_plans_) of_events.push_back(plan.planner->hint());
+  return with_event_hints(serialize(memory_->decision()), of_events);
+}
 
 bool must_refuse(const Planner& planner, const Progress& progress) {
-  Planner::Memory& memory = planner.memory();
-  return !memory.search(progress).certified && !is_insisted_on(memory.given());
+  return std::ranges::any_of(planner.memories(), [&](Planner::Memory* memory) {
+    return !memory->search(progress).certified && !is_insisted_on(memory->given());
+  });
 }
 
 }  // namespace layercast::inline planner

@@ -40,6 +40,9 @@
 //      the best effort, which has no certificate, unless a trace's luck gives it one. Such luck
 //      also lowers `min_budget`.                                          run/planner_memory.h
 //
+// The segments that planned events touch are a run of their own, with a planner of its own, on the
+// channels of that time. All share one spread.                           run/event_timeline.h
+//
 // Offers, rivals and advice (report/) change the scenario and ask again. Headrooms keep the plan,
 // and change the channel or the sizes. Searches that do not need each other share one pool of
 // threads, and none waits to see which ends first.                        base/parallel.h
@@ -52,12 +55,21 @@
 #include <string>
 #include <string_view>
 
+#include <vector>
 #include "core/base/bytes.h"
 #include "core/base/progress.h"
 #include "core/coding/plan.h"
+#include "core/scenario/planned_events.h"
 #include "core/scenario/scenario.h"
 
 namespace layercast::inline planner {
+
+class Planner;
+
+struct EventPlan : StruckSegments {
+  // Of under_events().
+  std::shared_ptr<const Planner> planner;
+};
 
 // Several threads may use one planner at once. It chooses a cap at once, where one is wanted, and
 // searches for the rest when it is first asked.
@@ -84,12 +96,24 @@ class Planner {
   // The run's policy as text, which spares another planner of this run the search.
   std::string hint() const;
 
-  // Its work so far, for the rest of this folder.
+  std::span<const EventPlan> event_plans() const { return event_plans_; }
+
+  // Its work so far, for the rest of this folder. That leaves out all events.
   class Memory;
   Memory& memory() const { return *memory_; }
 
+  Memory& memory_for(std::uint32_t segment) const;
+  // That one, and then each event plan's.
+  std::vector<Memory*> memories() const;
+  // Before planned events settled any of it.
+  const Scenario& given() const;
+
  private:
+  void join(const Scenario& scenario, std::string_view hint);
+
   std::shared_ptr<Memory> memory_;
+  std::vector<EventPlan> event_plans_;
+  std::optional<Scenario> given_;
 };
 
 // Whether a run must not start: the budget is too small, and the user has not insisted on it.

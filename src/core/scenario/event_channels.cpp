@@ -33,12 +33,14 @@ class Overlay {
     for (std::size_t mode = 0; mode < more.modes.size(); ++mode) {
       const auto& [extra, trace] = more.modes[mode];
       sum_.modes[mode].extra = either(sum_.modes[mode].extra, extra);
+      is_bound_ &= !trace;
       if (trace && loss_of(*trace) > loss_of(worst)) worst = *trace;
     }
     add_process(worst, &more.process);
   }
 
   const LossModel& sum() const { return sum_; }
+  bool is_bound() const { return is_bound_; }
   const LossProcess* measured() const { return measured_; }
 
   std::vector<double> demands() const {
@@ -75,6 +77,7 @@ class Overlay {
       if (claim_of(process) == kMeasured) measured_ = origin;
       std::swap(process, sum_.process);
     }
+    is_bound_ &= claim_of(process) != kMeasured;
     if (const auto* independent = std::get_if<IndependentLoss>(&process)) {
       add_independent(independent->loss);
     } else if (const double loss = loss_of(process); loss > 0 && loss < 1) {
@@ -105,6 +108,7 @@ class Overlay {
   void add_fades(SharedFades fades) {
     std::optional<SharedFades>& place = sum_.group_fades ? sum_.cell_fades : sum_.group_fades;
     if (place) {
+      is_bound_ = false;
       const auto memory = [](SharedFades one) { return one.burst_ms * (1 - one.loss); };
       const double loss = either(place->loss, fades.loss);
       fades = {loss, std::max(memory(*place), memory(fades)) / (1 - loss)};
@@ -116,6 +120,7 @@ class Overlay {
   double coverage_;
   LossModel sum_;
   const LossProcess* measured_ = nullptr;
+  bool is_bound_ = true;
 };
 
 // The events that strike a group in the run, by the time at which they begin. None unless
@@ -134,25 +139,6 @@ std::multimap<double, std::size_t> events_on(const Scenario& scenario, std::size
   const double margin = (scenario.plan_for - scenario.promise) * scenario.segments;
   if ((static_cast<double>(struck.count()) <= margin) != brief) events.clear();
   return events;
-}
-
-EventChannel channel_of(const Scenario& scenario, std::size_t group,
-                        const std::vector<std::size_t>& events) {
-  Overlay overlay(scenario, scenario.groups[group]);
-  bool shared = has_shared_fades(scenario.groups[group].loss);
-  for (const std::size_t event : events) {
-    overlay.add(scenario.events[event].loss);
-    shared = shared || has_shared_fades(scenario.events[event].loss);
-  }
-  std::vector<double> demands = overlay.demands();
-  demands.insert(demands.end(), {1.0 * scenario.groups[group].target_layer, shared ? 1.0 : 0.0});
-  return {group,
-          events,
-          overlay.sum(),
-          shared,
-          demands,
-          overlay.measured(),
-          scenario.groups[group].stream};
 }
 
 std::vector<EventChannel> channels_of(const Scenario& scenario, bool brief) {
@@ -176,6 +162,26 @@ std::vector<EventChannel> channels_of(const Scenario& scenario, bool brief) {
 }
 
 }  // namespace
+
+EventChannel channel_of(const Scenario& scenario, std::size_t group,
+                        const std::vector<std::size_t>& events) {
+  Overlay overlay(scenario, scenario.groups[group]);
+  bool shared = has_shared_fades(scenario.groups[group].loss);
+  for (const std::size_t event : events) {
+    overlay.add(scenario.events[event].loss);
+    shared = shared || has_shared_fades(scenario.events[event].loss);
+  }
+  std::vector<double> demands = overlay.demands();
+  demands.insert(demands.end(), {1.0 * scenario.groups[group].target_layer, shared ? 1.0 : 0.0});
+  return {group,
+          events,
+          overlay.sum(),
+          shared,
+          demands,
+          overlay.measured(),
+          scenario.groups[group].stream,
+          overlay.is_bound()};
+}
 
 Range segments_during(const Scenario& scenario, const ChannelEvent& event) {
   const Range during = scenario.times().segments_on_air(event.start(), event.end());

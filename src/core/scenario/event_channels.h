@@ -28,10 +28,15 @@ struct EventChannel {
   // The scenario's own, if `loss` has a process or traces that those figures do not describe.
   const LossProcess* measured = nullptr;
   std::size_t stream = 0;
+  // Whether `loss` is at least as hard as the truth for the worst seat, and no mere likeness of it.
+  bool is_bound = true;
 
   // Whether a plan that serves this channel serves the other.
   bool covers(const EventChannel& other) const;
 };
+
+EventChannel channel_of(const Scenario& scenario, std::size_t group,
+                        const std::vector<std::size_t>& events);
 
 // For each group with a promise, each set of events that strike it together and that no larger set
 // holds. A group has none if its events are so short that the margin of `plan_for` covers them.

@@ -15,6 +15,8 @@ inline constexpr std::uint32_t kMaxDeadlineMs = 600'000;
 inline constexpr std::uint32_t kMaxPlanAhead = 10'000;
 inline constexpr std::uint32_t kMaxFaults = 10'000;
 inline constexpr std::uint32_t kMaxEvents = 1'000;
+// Sets of planned events that touch some segment together. Each takes a search of its own.
+inline constexpr std::size_t kMaxEventPlans = 32;
 // A [[move]] counts once for each stream that its phones watch.
 inline constexpr std::uint32_t kMaxMoves = 1'000;
 inline constexpr std::uint32_t kMaxModes = 16;

@@ -59,6 +59,10 @@ double Scenario::audience_of(std::size_t stream) const {
   return all > 0 ? watching / all : 1;
 }
 
+std::size_t Scenario::unplanned_events() const {
+  return std::ranges::count(events, false, &ChannelEvent::planned);
+}
+
 std::size_t Scenario::group_of(std::uint32_t phone) const {
   ensure(phone < phones());
   return std::ranges::upper_bound(groups, phone, {}, &Group::first_phone) - groups.begin() - 1;
@@ -118,7 +122,7 @@ Scenario as_assumed(Scenario scenario) {
     if (group.assumed) group.loss = *std::exchange(group.assumed, std::nullopt);
   }
   scenario.assumption = Assumption::kNone;
-  scenario.events.clear();
+  std::erase_if(scenario.events, [](const ChannelEvent& event) { return !event.planned; });
   return scenario;
 }
 

@@ -119,16 +119,20 @@ struct Group {
   std::size_t stream = 0;
   // The name of its [[group]], if that has several rows. They lie next to each other.
   std::string place;
+  // Only as the planner sees a group under events: the shared fades of `loss` stand for fades that
+  // each phone has to itself.
+  bool has_own_fades = false;
 
   const std::string& place_name() const { return place.empty() ? name : place; }
 };
 
-// Losses on top of some groups' own, for a while. The planner does not see them.
+// Losses on top of some groups' own, for a while. The planner sees them only if they are `planned`.
 struct ChannelEvent {
   double at_s = 0;
   double for_s = 0;
   std::vector<std::size_t> groups;
   LossModel loss;
+  bool planned = false;
 
   Duration start() const { return from_seconds(at_s); }
   Duration end() const { return from_seconds(at_s + for_s); }
@@ -242,6 +246,7 @@ struct Scenario {
   }
   // The share of the phones that watch it.
   double audience_of(std::size_t stream) const;
+  std::size_t unplanned_events() const;
   // The mean bitrate of each layer with those that it needs, over the run.
   std::vector<double> layer_kbps() const;
   // The largest budget that the carrier and the limits allow.
@@ -268,7 +273,8 @@ struct Scenario {
 // Has the planner assume that the channels which it would have seen have no bursts.
 void assume_independent(Scenario& scenario);
 
-// The scenario as the planner is told to see it: with the assumed channels, and without events.
+// The scenario as the planner is told to see it: with the assumed channels, and only the planned
+// events.
 Scenario as_assumed(Scenario scenario);
 
 }  // namespace layercast::inline scenario

@@ -141,6 +141,7 @@ Json incidents_json(const Scenario& scenario, const Verdict& verdict) {
   Json events = Json::array();
   for (std::size_t index = 0; index < scenario.events.size(); ++index) {
     events.push_back(event_json(scenario, scenario.events[index], verdict.totals.events[index]));
+    if (scenario.events[index].planned) events.back()["planned"] = true;
   }
   Json faults = verdict.log.events;
   for (std::size_t index = 0; index < faults.size(); ++index) {

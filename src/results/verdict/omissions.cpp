@@ -103,9 +103,13 @@ void add_omissions(const RunSettings& settings, Verdict& verdict) {
         "outside coverage.",
         counted(outside, "phone")));
   }
-  const auto struck = [](const EventCost& cost) { return !cost.segments.empty(); };
-  if (std::ranges::any_of(verdict.totals.events, struck)) {
-    verdict.notes.emplace_back("What is predicted leaves the events out.");
+  const Scenario& scenario = settings.scenario;
+  for (std::size_t index = 0; index < verdict.totals.events.size(); ++index) {
+    if (verdict.totals.events[index].segments.empty() || scenario.events[index].planned) continue;
+    verdict.notes.push_back(
+        fmt::format("What is predicted leaves the {}events out.",
+                    scenario.unplanned_events() < scenario.events.size() ? "unplanned " : ""));
+    break;
   }
 }
 

@@ -35,13 +35,13 @@ Json belief_in(const Scenario& scenario) {
   if (scenario.assumption == Assumption::kFrozen) {
     beliefs.emplace_back("the channels are those of the file");
   }
-  if (!scenario.events.empty()) beliefs.emplace_back("no event strikes");
+  if (scenario.unplanned_events() > 0) beliefs.emplace_back("no event strikes");
   if (beliefs.empty()) return nullptr;
   return fmt::format(
       "Each smallest budget, and whether a budget is enough, is only the planner's belief: it was "
       "told that {}. The phones may need more.{}",
       fmt::join(beliefs, ", and that "),
-      scenario.events.empty() ? "" : " Predictions leave the events out.");
+      scenario.unplanned_events() == 0 ? "" : " Predictions leave the events out.");
 }
 
 }  // namespace
@@ -59,9 +59,9 @@ Sweep::Sweep(ScenarioRequest base, Grid grid, const std::vector<std::string>& op
   std::set<std::string> noted;
   for (std::size_t point = 0; point < grid_.points(); ++point) {
     const LoadedScenario loaded = load(point);
-    if (point == 0 || !loaded.scenario.events.empty()) {
+    if (point == 0 || loaded.scenario.unplanned_events() > 0) {
       findings_["belief"] = belief_in(loaded.scenario);
-      findings_["events_left_out"] = loaded.scenario.events.size();
+      findings_["events_left_out"] = loaded.scenario.unplanned_events();
     }
     for (const std::string& note : loaded.notes) {
       if (noted.insert(note).second) findings_["notes"].push_back(note);

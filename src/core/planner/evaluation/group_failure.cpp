@@ -177,9 +177,9 @@ std::optional<double> shortest_trace_ms(const Broadcast& broadcast, const Group&
 
 }  // namespace
 
-GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& timeline,
-                                   const Broadcast& broadcast, const Group& group, double mean,
-                                   double worst) {
+static GroupFailure measure_as_modelled(const Scenario& scenario, const Timeline& timeline,
+                                        const Broadcast& broadcast, const Group& group, double mean,
+                                        double worst) {
   GroupFailure failure{mean, std::max(worst, mean)};
   const std::span<const PlacedLayer> layers = broadcast.needed_for(group.target_layer, group.loss);
   if (broadcast.slots.size() == 0) return failure;
@@ -230,6 +230,17 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
     for (Clump& clump : failure.clumps) clump = {clump.fraction * part, clump.share, repeat};
   }
   if (draws.fraction > 0) failure.clumps.push_back(draws);
+  return failure;
+}
+
+GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& timeline,
+                                   const Broadcast& broadcast, const Group& group, double mean,
+                                   double worst) {
+  GroupFailure failure = measure_as_modelled(scenario, timeline, broadcast, group, mean, worst);
+  if (!group.has_own_fades || !group.loss.group_fades) return failure;
+  Group without = group;
+  without.loss = own_losses(group.loss);
+  failure.clumps = measure_as_modelled(scenario, timeline, broadcast, without, mean, worst).clumps;
   return failure;
 }
 

@@ -31,7 +31,7 @@ std::optional<CheaperDecoding> cheaper_decoding(const Planner& planner,
   constexpr double kNearSmallest = 1.05;
   Planner::Memory& memory = planner.memory();
   const Scenario scenario = as_assumed(planner.scenario());
-  if (!assessment.feasible || memory.search().is_best_effort ||
+  if (!assessment.feasible || !planner.event_plans().empty() || memory.search().is_best_effort ||
       scenario.coding.scheme != Scheme::kAuto || !scenario.coding.packets.empty() ||
       !memory.run().is_steady() ||
       scenario.budget > kNearSmallest * assessment.min_budget.value_or(0)) {
@@ -61,7 +61,8 @@ std::optional<SingleMode> best_single_mode(const Planner& planner) {
       plausible_modes(memory.problem(), memory.budgets().own().policy.tables->order());
   std::vector<std::optional<std::uint32_t>> budgets(modes.size());
   in_parallel(modes.size(), threads_for(memory.given().budget), [&](std::size_t index) {
-    budgets[index] = min_budget(Restriction{.mode = modes[index]}.applied_to(memory.assumed()));
+    budgets[index] =
+        min_budget(Restriction{.mode = modes[index]}.applied_to(as_assumed(planner.given())));
   });
   std::optional<SingleMode> best;
   for (std::size_t index = 0; index < modes.size(); ++index) {

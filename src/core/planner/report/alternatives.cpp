@@ -41,21 +41,22 @@ std::optional<double> share_of(std::optional<std::uint32_t> part, std::int64_t w
 
 class OfferSearch {
  public:
-  OfferSearch(Planner::Memory& memory, const Progress& progress)
-      : memory_(memory),
-        scenario_(memory.assumed()),
-        needed_(memory.search().budgets.own()),
+  OfferSearch(const Planner& planner, const Progress& progress)
+      : memory_(planner.memory()),
+        scenario_(as_assumed(planner.given())),
+        needed_(memory_.search().budgets.own()),
         has_own_packets_(!scenario_.coding.packets.empty()),
         progress_(progress) {}
 
-  Alternatives find(std::size_t limiting) {
+  Alternatives find(std::size_t limiting, std::optional<std::uint32_t> with_events) {
     const auto lower_target = [&](Scenario& changed, std::int64_t layer) {
       changed.groups[limiting].target_layer = layer;
     };
     const std::int64_t target = scenario_.groups[limiting].target_layer;
     const std::int64_t top =
         std::ranges::max(scenario_.groups, {}, &Group::target_layer).target_layer;
-    const double share = 1.0 * scenario_.budget / needed_.slots().value_or(~0U);
+    const double share =
+        1.0 * scenario_.budget / (has_events() ? with_events : needed_.slots()).value_or(~0U);
     Alternatives found;
     searches_ = {
         [&] { found.video_share = share_of(highest(scale_video, 1, kPercent, share), kPercent); },
@@ -68,7 +69,10 @@ class OfferSearch {
         [&] { found.spread_ms = longest_spread(); },
         [&] { found.capped = fits_when_capped(); },
         [&] { found.no_margin = fits_in(memory_.without_margin(), scenario_.shed_peaks); },
-        [&] { found.shed_peaks = needed_.policy.uses_covers() && fits_in(memory_, true); }};
+        [&] {
+          found.shed_peaks =
+              !has_events() && needed_.policy.uses_covers() && fits_in(memory_, true);
+        }};
     in_parallel(searches_.size(),
                 threads_for(needed_.slots().value_or(memory_.problem().largest_budget())),
                 [&](std::size_t index) {
@@ -79,6 +83,9 @@ class OfferSearch {
   }
 
  private:
+  // Planned ones, which the memory and its tables know nothing of.
+  bool has_events() const { return !scenario_.events.empty(); }
+
   void report(std::uint64_t more) {
     const std::lock_guard lock(mutex_);
     progress_("trying what would fit", done_ += more, searches_.size());
@@ -109,9 +116,10 @@ class OfferSearch {
     };
     std::optional<std::uint32_t> cut =
         least_cut(std::lround(end * (1 - share)), 1, [&](const Scenario& changed) {
-          return has_own_packets_ ? fits(changed) : seems_to_fit(with_cap_tightened(changed));
+          return has_own_packets_ || has_events() ? fits(changed)
+                                                  : seems_to_fit(with_cap_tightened(changed));
         });
-    if (cut && !has_own_packets_) cut = least_cut(*cut, *cut, fits);
+    if (cut && !has_own_packets_ && !has_events()) cut = least_cut(*cut, *cut, fits);
     return cut ? std::optional<std::uint32_t>(end - *cut) : std::nullopt;
   }
 
@@ -126,7 +134,7 @@ class OfferSearch {
 
   // With constant sizes a cap is only a smaller video, which has an offer of its own.
   bool fits_when_capped() const {
-    if (scenario_.video.capped || scenario_.video.has_files() || has_own_packets_ ||
+    if (scenario_.video.capped || scenario_.video.has_files() || has_own_packets_ || has_events() ||
         memory_.problem().classes().size() == 1)
       return false;
     Scenario changed = scenario_;
@@ -136,14 +144,15 @@ class OfferSearch {
 
   // The plan that a refusal shows has already taken these searches.
   bool fits_in(Planner::Memory& memory, bool shed_peaks) const {
-    if (!has_own_packets_ && !scenario_.video.capped) return memory.has_room(shed_peaks);
+    if (!has_own_packets_ && !has_events() && !scenario_.video.capped)
+      return memory.has_room(shed_peaks);
     Scenario changed = memory.assumed();
     changed.shed_peaks = shed_peaks;
     return fits(changed);
   }
 
   Planner::Memory& memory_;
-  const Scenario& scenario_;
+  const Scenario scenario_;
   const SmallestBudget& needed_;
   const bool has_own_packets_;
   const Progress& progress_;
@@ -155,8 +164,13 @@ class OfferSearch {
 }  // namespace
 
 bool fits(const Scenario& scenario) {
-  if (!scenario.coding.packets.empty()) return Planner(scenario).memory().keeps_promises();
-  return has_room_for(with_lowest_cap(scenario));
+  const bool has_own_packets = !scenario.coding.packets.empty();
+  if (!has_own_packets && scenario.unplanned_events() == scenario.events.size())
+    return has_room_for(with_lowest_cap(scenario));
+  const Planner planner(scenario);
+  return std::ranges::all_of(planner.memories(), [&](Planner::Memory* memory) {
+    return has_own_packets ? memory->keeps_promises() : memory->has_room(/*shed_peaks=*/false);
+  });
 }
 
 Alternatives what_would_fit(const Planner& planner, const Assessment& assessment,
@@ -164,7 +178,7 @@ Alternatives what_would_fit(const Planner& planner, const Assessment& assessment
   const std::vector<Group>& groups = planner.memory().given().groups;
   const auto limiting = std::ranges::find(groups, assessment.limiting_group, &Group::name);
   if (limiting == groups.end()) return {};
-  return OfferSearch(planner.memory(), progress).find(limiting - groups.begin());
+  return OfferSearch(planner, progress).find(limiting - groups.begin(), assessment.min_budget);
 }
 
 }  // namespace layercast::inline planner

@@ -4,6 +4,7 @@
 
 #include "core/base/parallel.h"
 #include "core/coding/air.h"
+#include "core/planner/report/event_assessment.h"
 #include "core/planner/run/best_bitrate.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/video/cap_choice.h"
@@ -73,13 +74,13 @@ Assessment assess_plan(const Planner& planner, const Progress& progress) {
 
 SegmentView view_of(const Planner& planner, std::uint32_t segment) {
   const Scenario scenario = as_assumed(planner.scenario());
-  SegmentView view{segment, planner.memory().allocation(layer_sizes(scenario, segment))};
+  SegmentView view{segment, planner.memory_for(segment).allocation(layer_sizes(scenario, segment))};
   for (const DecodeCost& cost : decode_costs(scenario, view.allocation))
     view.mean_multiply_adds.push_back(cost.multiply_adds);
   return view;
 }
 
-Assessment assess(const Planner& planner, const Progress& progress) {
+static Assessment assess_without_events(const Planner& planner, const Progress& progress) {
   Planner::Memory& eased = planner.memory().without_margin();
   Assessment assessment;
   std::optional<std::uint32_t> at_promise;
@@ -96,12 +97,29 @@ Assessment assess(const Planner& planner, const Progress& progress) {
   return assessment;
 }
 
+Assessment assess(const Planner& planner, const Progress& progress) {
+  const std::span<const EventPlan> plans = planner.event_plans();
+  if (plans.empty()) return assess_without_events(planner, progress);
+  std::vector<Assessment> parts(1 + plans.size());
+  in_parallel(parts.size(), threads_for(planner.given().budget), [&](std::size_t index) {
+    parts[index] = index == 0 ? assess_without_events(planner, progress)
+                              : assess_without_events(*plans[index - 1].planner, no_progress);
+  });
+  return over_all_parts(planner, parts);
+}
+
 bool is_refused(const Scenario& scenario, const Assessment& assessment) {
   return !assessment.feasible && !is_insisted_on(scenario);
 }
 
 std::optional<std::uint32_t> min_budget(const Scenario& scenario) {
-  return Planner::Memory(with_lowest_cap(scenario), {scenario.spread_ms}, "").min_slots();
+  if (scenario.unplanned_events() == scenario.events.size())
+    return Planner::Memory(with_lowest_cap(scenario), {scenario.spread_ms}, "").min_slots();
+  const Planner planner(scenario);
+  std::optional<std::uint32_t> slots = 0;
+  for (Planner::Memory* memory : planner.memories())
+    slots = larger_budget(slots, memory->min_slots());
+  return slots;
 }
 
 }  // namespace layercast::inline planner

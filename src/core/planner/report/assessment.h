@@ -20,6 +20,12 @@ struct SegmentView {
 
 SegmentView view_of(const Planner& planner, std::uint32_t segment);
 
+// The segments of one of the planner's event plans, or all the others.
+struct RunPart {
+  std::optional<std::uint32_t> min_budget;
+  double mean_kbps = 0;
+};
+
 // All of it describes the run, but for `limiting`.
 struct Assessment {
   // Whether the run keeps the promises.
@@ -45,6 +51,8 @@ struct Assessment {
   // All of the above is for the channels that the planner was told of. Where the phones see others,
   // this is for those.
   std::optional<Prediction> with_bursts;
+  // Only with planned events: the rest of the run, and then each event plan.
+  std::vector<RunPart> parts;
 };
 
 Assessment assess(const Planner& planner, const Progress& progress = no_progress);

@@ -29,6 +29,7 @@ struct Contest {
         overhead(scenario.video.has_only_renditions() ? 0 : scenario.video.layering_overhead) {
     // All send the same video: the one that the plan's cap leaves.
     given.video.capped = false;
+    given.events.clear();
     given.coding.packets.clear();
     scenario.coding.packets.clear();
   }
@@ -298,6 +299,8 @@ std::vector<Comparison> compare(const Planner& planner, const Assessment& assess
   std::vector<Comparison> rows(1 + kRivals.size());
   rows.front() = {"layered", assessment.min_budget, truth ? truth->mean_kbps : assessment.mean_kbps,
                   least_success(contest.scenario, truth ? truth->groups : assessment.groups)};
+  // No rival is planned for events.
+  if (!planner.event_plans().empty()) rows.front() = planned("layered", planner);
   if (contest.given.video.cap) rows.front().min_budget = planner.memory().min_slots();
   if (contest.scenario.video.has_only_renditions()) rows.front().name = "renditions";
   progress(kTask, 0, 1);

@@ -85,17 +85,10 @@ class EventRisk {
     Group group = scenario_.groups[channel.group];
     const Broadcast broadcast =
         run_.broadcast(run_.typical(scenario_.target_in_plan(group)), group.stream);
-    const auto measure = [&](const LossModel& loss) {
-      group.loss = loss;
-      return measure_group_failure(scenario_, run_.policy().timeline(), broadcast, group,
-                                   spell.mean, spell.worst);
-    };
-    GroupFailure& failure = known->second = measure(channel.loss);
-    // Fades that only stand among the shared ones strike each phone by itself.
-    if (channel.loss.group_fades && !channel.has_shared_fades) {
-      failure.clumps = measure(own_losses(channel.loss)).clumps;
-    }
-    return failure;
+    group.loss = channel.loss;
+    group.has_own_fades = !channel.has_shared_fades;
+    return known->second = measure_group_failure(scenario_, run_.policy().timeline(), broadcast,
+                                                 group, spell.mean, spell.worst);
   }
 
   const Scenario& scenario_;

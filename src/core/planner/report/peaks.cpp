@@ -21,7 +21,7 @@ std::uint64_t Shedding::longest() const {
   return stretches.empty() ? 0 : std::ranges::max(stretches, {}, &Range::size).size();
 }
 
-Peaks peaks_of(const Planner& planner) {
+static Peaks peaks_without_events(const Planner& planner) {
   const Scenario& scenario = planner.scenario();
   const Decision& decision = planner.memory().decision();
   const PlannedRun& run = planner.memory().run();
@@ -47,6 +47,32 @@ Peaks peaks_of(const Planner& planner) {
       if (stretches.empty() || stretches.back().end != segment)
         stretches.push_back({segment, segment});
       ++stretches.back().end;
+    }
+  }
+  return peaks;
+}
+
+Peaks peaks_of(const Planner& planner) {
+  const auto segments_of = [](const Shedding& shed) {
+    RangeSet segments;
+    for (const Range stretch : shed.stretches) segments.add(stretch);
+    return segments;
+  };
+  Peaks peaks = peaks_without_events(planner);
+  for (const EventPlan& plan : planner.event_plans()) {
+    const Peaks its = peaks_without_events(*plan.planner);
+    peaks.min_budget = larger_budget(peaks.min_budget, its.min_budget);
+    peaks.peak_budget = larger_budget(peaks.peak_budget, its.peak_budget);
+    const std::vector<std::uint32_t> numbers = plan.numbers();
+    for (std::size_t row = 0; row < numbers.size(); ++row)
+      peaks.needs[numbers[row]] = its.needs[row];
+    for (std::size_t group = 0; group < peaks.shed.size(); ++group) {
+      const RangeSet rows = segments_of(its.shed[group]);
+      RangeSet shed = segments_of(peaks.shed[group]).without(plan.segments);
+      for (std::size_t row = 0; row < numbers.size(); ++row) {
+        if (rows.contains(row)) shed.add(Range::only(numbers[row]));
+      }
+      peaks.shed[group].stretches.assign(shed.ranges().begin(), shed.ranges().end());
     }
   }
   return peaks;

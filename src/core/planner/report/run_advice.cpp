@@ -11,6 +11,7 @@
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/scenario/limits.h"
+#include "core/scenario/planned_events.h"
 #include "core/scenario/source.h"
 
 namespace layercast::inline planner {
@@ -121,6 +122,30 @@ class Adviser {
       if (first) return tried[*first];
     }
     return std::nullopt;
+  }
+
+  std::optional<AdvisedRun> advise_planned_events() const {
+    Scenario scenario = free_;
+    for (ChannelEvent& event : scenario.events)
+      event.planned |= !segments_during(was_, event).empty();
+    if (scenario.unplanned_events() == was_.unplanned_events() ||
+        obstacle_to_planned_events(scenario))
+      return std::nullopt;
+    const std::optional<std::uint32_t> needed = min_budget(scenario);
+    if (!needed) return std::nullopt;
+    std::optional<AdvisedRun> first;
+    for (const double factor : {1.0, 1.05, 1.17, 1.4, 2.0}) {
+      scenario.budget = std::ceil(factor * std::max(was_.budget, *needed));
+      if (scenario.budget > scenario.most_slots()) break;
+      const Planner planner(scenario);
+      const Assessment found = assess(planner);
+      if (!found.feasible) continue;
+      AdvisedRun advice{scenario, found.risk, planner.scenario().spread().ms,
+                        planner.scenario().coding.modes, found.mean_kbps};
+      if (found.risk <= kAdvisedRisk) return advice;
+      if (!first) first = std::move(advice);
+    }
+    return first;
   }
 
   // After advise(): the channels for which no budget is enough.
@@ -257,7 +282,10 @@ class Adviser {
 
 RunAdvice advise(const Scenario& scenario) {
   Adviser adviser(scenario);
-  return {adviser.advise(), adviser.left_out()};
+  RunAdvice advice{adviser.advise(), adviser.left_out()};
+  if (advice.advised && !advice.advised->scenario.coding.packets.empty() && advice.left_out.empty())
+    advice.with_planned_events = adviser.advise_planned_events();
+  return advice;
 }
 
 }  // namespace layercast::inline planner

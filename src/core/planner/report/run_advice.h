@@ -38,6 +38,9 @@ struct RunAdvice {
   std::optional<AdvisedRun> advised;
   // The channels for which no budget is enough.
   std::vector<EventChannel> left_out;
+  // If `advised` fixes the packets for events: the same with those events planned instead. Its
+  // bitrate is that of the whole run.
+  std::optional<AdvisedRun> with_planned_events;
 };
 
 // It costs as much as a few plans, and hundreds where events call for a huge budget.

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include <algorithm>
+#include <map>
 #include "core/base/parallel.h"
 #include "core/planner/report/assessment.h"
 #include "core/planner/run/planner_memory.h"
@@ -26,6 +28,13 @@ Scenario with_only(const Scenario& scenario, std::size_t stream) {
   alone.coding.packets.clear();
   alone.coding.density = own(scenario.coding.density);
   alone.coding.modes = own(scenario.coding.modes);
+  for (ChannelEvent& event : alone.events) {
+    std::erase_if(event.groups,
+                  [&](std::size_t group) { return scenario.groups[group].stream != stream; });
+    for (std::size_t& group : event.groups)
+      group = std::ranges::count(std::span(scenario.groups).first(group), stream, &Group::stream);
+  }
+  std::erase_if(alone.events, [](const ChannelEvent& event) { return event.groups.empty(); });
   std::erase_if(alone.groups, [&](const Group& group) { return group.stream != stream; });
   for (std::uint32_t first = 0; Group & group : alone.groups) {
     group.stream = 0;
@@ -34,14 +43,24 @@ Scenario with_only(const Scenario& scenario, std::size_t stream) {
   return alone;
 }
 
-// Adds each stream's share of the packets, for a run that is this share of all segments.
-void add_shares(const PlannedRun& run, double weight, Sharing& sharing) {
-  const Policy& policy = run.policy();
-  for (std::size_t index = 0; index < run.classes().size(); ++index) {
-    const double each = weight * run.classes()[index].share / std::max(policy.used_slots(), 1U);
-    for (std::size_t layer = 0; const std::uint32_t packets : run.split(index).packets)
-      sharing.streams[policy.problem().stream_of(layer++)].share += each * packets;
+void add_shares(const Planner& planner, Sharing& sharing) {
+  const Scenario& scenario = planner.scenario();
+  std::map<std::pair<const Planner::Memory*, LayerSizes>, const Packets*> sent;
+  for (Planner::Memory* memory : planner.memories()) {
+    const PlannedRun& run = memory->run();
+    for (std::size_t index = 0; index < run.classes().size(); ++index)
+      sent[{memory, run.classes()[index].sizes}] = &run.split(index).packets;
   }
+  double all = 0;
+  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
+    const Packets& packets =
+        *sent.at({&planner.memory_for(segment), layer_sizes(scenario, segment)});
+    for (std::size_t layer = 0; layer < packets.size(); ++layer) {
+      sharing.streams[scenario.video.stream_of(layer)].share += packets[layer];
+      all += packets[layer];
+    }
+  }
+  for (StreamAir& stream : sharing.streams) stream.share /= std::max(all, 1.0);
 }
 
 }  // namespace
@@ -62,10 +81,10 @@ std::optional<double> Sharing::saved_by(std::optional<std::uint32_t> common) con
 }
 
 std::optional<Sharing> sharing_of(const Planner& planner) {
-  const Scenario& scenario = planner.memory().assumed();
+  const Scenario scenario = as_assumed(planner.given());
   if (scenario.video.streams.size() == 1) return std::nullopt;
   Sharing sharing{std::vector<StreamAir>(scenario.video.streams.size())};
-  add_shares(planner.memory().run(), 1, sharing);
+  add_shares(planner, sharing);
   in_parallel(sharing.streams.size(), threads_for(scenario.budget), [&](std::size_t stream) {
     sharing.streams[stream].min_budget_alone = min_budget(with_only(scenario, stream));
   });

@@ -166,4 +166,23 @@ std::optional<Decision> parse_decision(std::string_view text, const Problem& pro
   }
 }
 
+std::string with_event_hints(std::string hint, const std::vector<std::string>& of_events) {
+  if (of_events.empty()) return hint;
+  Json document = Json::parse(hint);
+  document["events"] = of_events;
+  return document.dump();
+}
+
+std::vector<std::string> event_hints(std::string_view hint, std::size_t count) {
+  std::vector<std::string> hints(count);
+  if (hint.empty() || count == 0) return hints;
+  const Json json = Json::parse(hint, nullptr, /*allow_exceptions=*/false);
+  try {
+    std::ranges::transform(exactly(count, Setting(json)["events"]), hints.begin(), &Setting::text);
+  } catch (const BadSetting& error) {
+    throw BadInput(std::string("the planner's hint is damaged: ") + error.what());
+  }
+  return hints;
+}
+
 }  // namespace layercast::inline planner

@@ -26,4 +26,9 @@ std::string serialize(const Decision& decision);
 // text is that, or a decision for a problem like this one.
 std::optional<Decision> parse_decision(std::string_view text, const Problem& problem);
 
+// The hints for the segments of planned events travel within the run's.
+std::string with_event_hints(std::string hint, const std::vector<std::string>& of_events);
+// So many, all empty if the hint is. Throws BadInput if it has another number.
+std::vector<std::string> event_hints(std::string_view hint, std::size_t count);
+
 }  // namespace layercast::inline planner

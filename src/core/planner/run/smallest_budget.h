@@ -45,6 +45,12 @@ struct SmallestBudget {
   std::optional<CertifiedRun> certified;
 };
 
+// Nothing stands for more than any budget.
+inline std::optional<std::uint32_t> larger_budget(std::optional<std::uint32_t> one,
+                                                  std::optional<std::uint32_t> other) {
+  return one && other ? std::max(one, other) : std::nullopt;
+}
+
 // The first is with the spread that needs least, if none is fixed. A second is under the
 // restriction that needs least, if that is less still.
 std::vector<SmallestBudget> smallest_budgets(const Problem& problem, const BudgetRequest& request);

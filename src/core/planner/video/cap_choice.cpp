@@ -126,6 +126,7 @@ MemoryPointer memory_under_cap(const Scenario& scenario, const Progress& progres
 }
 
 std::optional<Cap> cap_of(const Planner& planner) {
+  if (!planner.event_plans().empty()) return std::nullopt;
   Scenario scenario = planner.scenario();
   if (trimmed_by_cap(scenario).value_or(Trimmed()).segments > 0) return scenario.video.cap;
   const Policy policy = planner.memory().policy_for_any_size();

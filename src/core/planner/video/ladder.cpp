@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/planner/report/alternatives.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/scenario/cap.h"
@@ -35,12 +36,11 @@ std::optional<LayerSizes> highest_ladder(const Scenario& scenario) {
   for (const Mode& mode : steady.modes)
     most = std::min(most, std::int64_t{kMaxLayerPackets} * mode.packet_bytes);
 
-  const std::optional<std::uint32_t> needed =
-      Planner::Memory(steady, {steady.spread_ms}, "").min_slots();
+  const std::optional<std::uint32_t> needed = min_budget(steady);
   const std::int64_t guess = std::min(most, now * steady.budget / needed.value_or(steady.budget));
   const auto fits_without = [&](std::int64_t bytes) {
     steady.video.sizes.front() = with_largest_layer(mean, most - bytes);
-    return has_room_for(steady);
+    return fits(steady);
   };
   // The search's grain must not take away from a video that fits as it is.
   const std::int64_t least = now <= most && fits_without(most - now) ? now : 1;

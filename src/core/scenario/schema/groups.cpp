@@ -188,11 +188,12 @@ std::vector<Group> read_groups(const Setting& document, const Scenario& scenario
 }
 
 ChannelEvent read_event(const Setting& table, const Scenario& scenario, Attachments& attachments) {
-  ChannelEvent event{.loss =
-                         read_channel(table, {"at_s", "for_s", "group"}, scenario, attachments)};
+  ChannelEvent event{
+      .loss = read_channel(table, {"at_s", "for_s", "group", "planned"}, scenario, attachments)};
   event.at_s = table["at_s"].number({0, kLongestRunS});
   event.for_s = table["for_s"].number(Bounds::above(0, kLongestRunS));
   event.groups = read_group_list(table["group"], scenario.groups);
+  event.planned = table["planned"] && table["planned"].flag();
   return event;
 }
 

@@ -4,6 +4,7 @@
 #include <cctype>
 
 #include "core/scenario/limits.h"
+#include "core/scenario/planned_events.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
@@ -174,6 +175,11 @@ Scenario read_scenario(const Setting& document, Attachments& attachments) {
   if (const Setting events = document["event"]) {
     for (const Setting& event : events.list(kMaxEvents)) {
       scenario.events.push_back(read_event(event, scenario, attachments));
+    }
+    const auto planned = std::ranges::find_if(scenario.events, &ChannelEvent::planned);
+    if (planned != scenario.events.end()) {
+      if (const std::optional<std::string> cause = obstacle_to_planned_events(scenario))
+        events.list(kMaxEvents)[planned - scenario.events.begin()]["planned"].refuse(*cause);
     }
   }
   if (document["move"]) scenario.moves = read_moves(document["move"], scenario);

@@ -1,0 +1,90 @@
+#include "core/planner/report/event_assessment.h"
+
+#include <algorithm>
+
+#include "core/planner/run/planner_memory.h"
+
+namespace layercast::inline planner {
+namespace {
+
+// Of the run's segments, in the order of the parts.
+std::vector<double> shares_of(const Planner& planner) {
+  std::vector<double> shares{1};
+  for (const EventPlan& plan : planner.event_plans()) {
+    shares.push_back(static_cast<double>(plan.segments.count()) / planner.given().segments);
+    shares.front() = std::max(shares.front() - shares.back(), 0.0);
+  }
+  return shares;
+}
+
+// The first part's bound is a mean over all segments, whose failures may lie in those that no event
+// touches. So it counts in full, but for what is known of each segment.
+double failure_outside_events(const Planner& planner, double bound, double share,
+                              bool is_planned_for) {
+  Planner::Memory& memory = planner.memory();
+  if (memory.run().is_steady()) return share * bound;
+  const bool each_keeps =
+      is_planned_for && memory.keeps_promises() && memory.given().protect == Protect::kWorstPhone;
+  return std::min(bound, share * (each_keeps ? 1 - memory.given().plan_for : 1));
+}
+
+Prediction mixed(const Planner& planner, std::span<const Prediction> parts, bool is_planned_for) {
+  const std::vector<double> shares = shares_of(planner);
+  Prediction whole{std::vector<GroupPrediction>(parts.front().groups.size())};
+  for (std::size_t part = 0; part < parts.size(); ++part) {
+    const double share = shares[part];
+    whole.mean_kbps += share * parts[part].mean_kbps;
+    whole.risk = std::max(whole.risk, parts[part].risk);
+    for (std::size_t index = 0; GroupPrediction & group : whole.groups) {
+      const GroupPrediction& its = parts[part].groups[index++];
+      const double worst = 1 - its.worst_success;
+      group.worst_success -=
+          part == 0 ? failure_outside_events(planner, worst, share, is_planned_for) : share * worst;
+      group.worst_success = std::max(group.worst_success, 0.0);
+      group.mean_success = std::max(group.mean_success - share * (1 - its.mean_success), 0.0);
+      group.judged_kbps += share * its.judged_kbps;
+      group.mean_kbps += share * its.mean_kbps;
+      // A segment at an event's edge is taken to lie wholly within it.
+      for (const auto mark : {&GroupPrediction::worst_certainty, &GroupPrediction::mean_certainty,
+                              &GroupPrediction::kbps_certainty})
+        group.*mark = std::max({group.*mark, its.*mark, Certainty::kBound});
+      group.risk = std::max(group.risk, its.risk);
+      group.trace_limits_risk |= its.trace_limits_risk;
+    }
+  }
+  return whole;
+}
+
+}  // namespace
+
+Assessment over_all_parts(const Planner& planner, std::span<const Assessment> parts) {
+  const auto neediest = std::ranges::max_element(
+      parts, {}, [](const Assessment& part) { return part.min_budget.value_or(~0U); });
+  Assessment whole = *neediest;
+  if (neediest != parts.begin()) {
+    whole.limiting.segment =
+        planner.event_plans()[neediest - parts.begin() - 1].numbers()[whole.limiting.segment];
+  }
+  const std::vector<double> shares = shares_of(planner);
+  std::vector<Prediction> planned_for;
+  std::vector<Prediction> with_bursts;
+  whole.air_kbps = 0;
+  for (const Assessment& part : parts) {
+    whole.feasible &= part.feasible;
+    whole.min_budget_at_promise =
+        larger_budget(whole.min_budget_at_promise, part.min_budget_at_promise);
+    whole.used_slots = std::max(whole.used_slots, part.used_slots);
+    whole.air_kbps += shares[whole.parts.size()] * part.air_kbps;
+    whole.parts.push_back({part.min_budget, part.mean_kbps});
+    planned_for.push_back({part.groups, part.mean_kbps, part.risk});
+    if (part.with_bursts) with_bursts.push_back(*part.with_bursts);
+  }
+  Prediction prediction = mixed(planner, planned_for, true);
+  whole.groups = std::move(prediction.groups);
+  whole.mean_kbps = prediction.mean_kbps;
+  whole.risk = prediction.risk;
+  if (whole.with_bursts) whole.with_bursts = mixed(planner, with_bursts, false);
+  return whole;
+}
+
+}  // namespace layercast::inline planner

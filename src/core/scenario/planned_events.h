@@ -1,0 +1,32 @@
+// The segments that planned events touch, as scenarios of their own for the planner.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/base/ranges.h"
+#include "core/scenario/scenario.h"
+
+namespace layercast::inline scenario {
+
+// All segments that just these planned events touch.
+struct StruckSegments {
+  std::vector<std::size_t> events;
+  RangeSet segments;
+
+  std::vector<std::uint32_t> numbers() const;
+};
+
+// By their first segment. No segment is in two.
+std::vector<StruckSegments> struck_by_planned_events(const Scenario& scenario);
+
+// The cause, if no promise could be made for those segments.
+std::optional<std::string> obstacle_to_planned_events(const Scenario& scenario);
+
+// A run without events, whose groups have those events' losses all the time. It repeats the sizes
+// of those segments, in their order, for about as long as the scenario lasts.
+Scenario under_events(const Scenario& scenario, const StruckSegments& struck);
+
+}  // namespace layercast::inline scenario
