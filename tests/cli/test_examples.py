@@ -123,3 +123,14 @@ def test_the_good_seat_plays_a_truer_picture_than_the_bad_one(
 
     assert psnr("good-seat") > psnr("bad-seat") + 2
     assert psnr("good-seat") > 30
+
+
+def test_three_cameras_keep_their_promises_through_half_time(
+    layercast: Program, tmp_path: Path
+) -> None:
+    shorter = ["--phones=1000", "--segments=20", "--set=move.*.at_s=10", "--set=event.1.at_s=10"]
+    scenario = EXAMPLES / "three-cameras.toml"
+    verdict = layercast.json("simulate", scenario, *shorter, "--out", tmp_path / "run")
+    groups = {group["name"]: group for group in verdict["groups"]}
+    assert verdict["verdict"] == "kept" and len(groups) == 8
+    assert groups["concourse/goal-cam"]["visitors"] > 5 * groups["concourse/goal-cam"]["phones"]

@@ -23,6 +23,7 @@ from promises.schema import REPOSITORY
 CROWD = Path(__file__).with_name("crowd.toml")
 MODES = CROWD.with_name("modes.toml")
 KESTREL = REPOSITORY / "examples" / "kestrel-arena.toml"
+THREE_CAMERAS = KESTREL.with_name("three-cameras.toml")
 # Enough for a second tier of relays.
 HOSTS = 12
 RECEIVERS = 2
@@ -49,6 +50,7 @@ NO_HEAD_START = [
 ]
 # A cohort has 50 ms.
 LATE_SPREAD = ["--set=spread_ms=950"]
+HALF_TIME = ("at_s=4", "for_s=5")
 CHANGES = [f"outcomes changed: {cause}" for cause in ("missed", "feed", "off_air", "in_doubt")]
 IN_DOUBT = CHANGES[-1]
 ABSENCES = [f"outcomes absent: {why}" for why in ("down", "paused", "cut_off")]
@@ -404,6 +406,27 @@ SCHEDULES = {
         must_see=["outcomes absent: down"],
         hosts=10,
         scenario=MODES,
+    ),
+    # A tower and a host come back, and a receiver starts anew, while the crowd is away.
+    "three_cameras": Schedule(
+        14,
+        [
+            *on(("tower-1", "host-1"), Kind.KILL, 2.4, 5.6),
+            *on("host-2/0", Kind.KILL, 6.3, 6.3),
+            *on("host-3", Kind.PAUSE, 7.4, 10.6),
+            *on("collector-1", Kind.KILL, 8.2, 10.2),
+        ],
+        must_see=["outcomes absent: down", "outcomes absent: paused"],
+        options=[
+            "--phones=900",
+            "--set=spread_ms=750",
+            "--set=budget=2600",
+            "--set=plan_ahead=6",
+            *(f"--set={what}.*.{when}" for what in ("move", "event") for when in HALF_TIME),
+        ],
+        hosts=4,
+        scenario=THREE_CAMERAS,
+        equal_towers=True,
     ),
     # No other host can tell that the slots were on air.
     "lone_host": Schedule(
