@@ -27,6 +27,7 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [Carrier](carrier.md) | Where the thresholds of LTE come from, how bearers are fixed, and what unicast pays for |
 | [Fit](fit.md) | What a channel model should match in a trace |
 | [Real video](real-video.md) | Which layers can be imported, how video is cut, and how renditions are planned |
+| [Streams](streams.md) | Several cameras in one budget, phones that move, and events that the planner is told of |
 | [Scenario files](scenario-files.md) | How scenarios, traces and sizes are read |
 | [Confirmed deadlines](confirmed-deadlines.md) | Why a layer counts only once somebody has confirmed the host's clock |
 | [A slow leader](slow-leader.md) | Taking etcd's lead from a member that stalls |
