@@ -45,6 +45,11 @@ def test_sharing_saves_only_where_the_peaks_fall_apart(layercast: Program, tmp_p
     assert together["sharing_saves"] == pytest.approx(0, abs=0.01)
 
 
+def test_a_stream_that_nobody_watches_needs_no_slots(layercast: Program, tmp_path: Path) -> None:
+    plan = layercast.json("plan", two_cameras(tmp_path), "--set=group.1.watches=goal", "--compare")
+    assert [one["min_budget_alone"] for one in plan["streams"]] == [0, plan["min_budget"]]
+
+
 def test_a_phone_needs_only_the_stream_that_it_watches(layercast: Program, tmp_path: Path) -> None:
     run, dump = tmp_path / "run", tmp_path / "dump"
     options = ("--set", "coding.packets=[0,0,90,160]", "--out", run)

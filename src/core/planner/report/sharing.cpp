@@ -1,9 +1,9 @@
 #include "core/planner/report/sharing.h"
 
-#include <utility>
-
 #include <algorithm>
 #include <map>
+#include <utility>
+
 #include "core/base/parallel.h"
 #include "core/planner/report/assessment.h"
 #include "core/planner/run/planner_memory.h"
@@ -86,7 +86,8 @@ std::optional<Sharing> sharing_of(const Planner& planner) {
   Sharing sharing{std::vector<StreamAir>(scenario.video.streams.size())};
   add_shares(planner, sharing);
   in_parallel(sharing.streams.size(), threads_for(scenario.budget), [&](std::size_t stream) {
-    sharing.streams[stream].min_budget_alone = min_budget(with_only(scenario, stream));
+    sharing.streams[stream].min_budget_alone =
+        scenario.audience_of(stream) > 0 ? min_budget(with_only(scenario, stream)) : 0;
   });
   return sharing;
 }
