@@ -59,6 +59,21 @@ def test_a_kept_run_says_so_first_and_needs_no_network(reader: Reader, browser: 
     assert browser.run("return performance.getEntriesByType('resource')") == []
 
 
+def test_each_stream_and_place_has_its_row(reader: Reader, browser: Browser) -> None:
+    shorter = ["--phones=600", "--segments=8", "--set=move.*.at_s=4", "--set=event.1.at_s=4"]
+    text = (EXAMPLES / "three-cameras.toml").read_text()
+    groups = reader.simulated(text, *shorter, "--set=stream.*.variation=0")["groups"]
+    counts = browser.rows("The counts behind the shares")
+    assert len(counts) == len(groups) == 8
+    for row, group in zip(counts, groups):
+        assert (row[0], row[3]) == (group["name"], f"{group['present']:,}")
+    layers = " ".join(row[0] for row in browser.rows("The plan"))
+    assert all(name in layers for name in ("main", "goal-cam", "tactics"))
+    assert browser.rows("What each event cost")[0][0].endswith("planned")
+    browser.open(reader.page, PHONE)
+    assert browser.clipped() == []
+
+
 def test_the_budget_that_the_first_screen_advises_keeps_the_promise(
     reader: Reader, browser: Browser
 ) -> None:

@@ -81,9 +81,11 @@ function eventsCard(report) {
   const events = report.channel_events;
   if (events.length === 0) return "";
   const section = card("What each event cost",
-    ["An ", term("event"), " adds loss for a while, and the planner is not told of it."],
+    ["An ", term("event"), " adds loss for a while, and the planner is ",
+      events.some((event) => event.planned) ? "told only of a planned one." : "not told of it."],
     table(["Event", "Cost"], events.map((event) => [
-      element("span.fault", eventName(report, event), " ", element("span.quiet", span(event))),
+      element("span.fault", eventName(report, event), " ",
+        element("span.quiet", span(event), event.planned ? ", planned" : "")),
       eventStory(report, event),
     ]), 2),
     element("h3", "Each group's share on target"),
