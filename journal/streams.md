@@ -49,7 +49,11 @@ byte. They took 22.7 s of CPU before and 21.9 s after, in one run each on a busy
 | A coin for each phone | The count is only near the share, and two moves at once need a rule against taking one phone twice. |
 | **Phones in a row, from one that the seed chooses** | Exact counts, and a move is a few ranges. Placements are hashed and phones are dealt round the hosts, so a row is a fair sample. |
 
-Every group is planned for in every segment anyway. So a move changes only the weights of the bitrate, and the size of a group for its risk.
+Every group is planned for in every segment anyway. So a move changes only the weights of the bitrate, and the sample behind a group's risk.
+
+The first estimate of that risk only counted fewer phones while some were away. That was wrong: 100,000 visitors for ten segments outweigh
+2,000 segments of ten phones, so one shared fade breaks the promise. The risk is now the larger of two: that of the phones who stay, and that
+of a short, full run, whose length is Kish's effective size of the segments' weights. For the same reason a move is refused with `shed_peaks`.
 
 The tally points a mover's seat at another band, and swaps its counters with those that it left in that group. Counting an outcome costs
 what it did. The player's state stays with the phone, so a stall that spans a move is one stall.
@@ -72,4 +76,3 @@ that, where constant sizes did. A run of 80 phones with one stream and no event 
 
 - `planned` with `shed_peaks` or a cap. Both are settled over the whole run, and would have to leave out the touched segments.
 - The advice still fixes packets first, since that also serves the events that cannot be planned.
-- A group's risk counts fewer phones while some are away, but not fewer segments if all are.

@@ -70,8 +70,8 @@ void print_ladder(const Scenario& scenario, const LayerSizes& container) {
   const Problem problem(scenario);
   for (std::size_t layer = 0; layer < sizes.size(); ++layer) {
     if (problem.is_promised(layer)) continue;
-    fmt::print("Nobody is promised {} {}, so these bitrates leave no slots for it.\n",
-               video.noun(), layer_label(video, layer));
+    fmt::print("Nobody is promised {} {}, so these bitrates leave no slots for it.\n", video.noun(),
+               layer_label(video, layer));
   }
 }
 

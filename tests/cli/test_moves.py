@@ -64,9 +64,36 @@ def test_a_move_costs_no_slots(layercast: Program, tmp_path: Path) -> None:
     assert moving["mean_kbps"] < still["mean_kbps"]
 
 
+def test_a_brief_crowd_has_the_risk_of_a_brief_run(layercast: Program, tmp_path: Path) -> None:
+    """One fade in any of the ten crowded segments breaks the promise."""
+    text = """
+    segments = 2000
+    packet_bytes = 100
+    budget = 100
+    video = { layer_packets = [58] }
+    coding = { packets = [100] }
+    group = [
+      { name = "seats", phones = 100000, target_layer = 0, loss = 0 },
+      { name = "gate", phones = 10, target_layer = 1, loss = 0, shared_fades = FADES },
+    ]
+    move = [{ at_s = 100, for_s = 10, from = "seats", to = "gate", share = 1 }]
+    """.replace(
+        "FADES", "{ loss = 0.05, burst_ms = 40 }"
+    )
+    plan = ("plan", write_scenario(tmp_path, text))
+    moving = layercast.json(*plan)
+    failure = 1 - moving["groups"][1]["mean_success"]
+    assert moving["risk"] == pytest.approx(10 * failure, rel=0.3)
+    assert layercast.json(*plan, "--set=move=")["risk"] < moving["risk"] / 100
+
+
 @pytest.mark.parametrize(
     "setting, cause",
-    [("move.1.share=0.5", "more than all"), ("move.1.to=seats", "come from")],
+    [
+        ("move.1.share=0.5", "more than all"),
+        ("move.1.to=seats", "come from"),
+        ("shed_peaks=true", "fullest"),
+    ],
 )
 def test_an_impossible_move_is_refused(
     layercast: Program, tmp_path: Path, setting: str, cause: str

@@ -50,6 +50,18 @@ def test_its_smallest_budget_is_the_least_that_is_accepted(
     assert refusal["would_fit"]["shed_peaks"] is None and refusal["would_fit"]["capped"] is None
 
 
+def test_a_frozen_plan_is_for_the_event_of_the_file(layercast: Program, tmp_path: Path) -> None:
+    scenario, run = write_scenario(tmp_path, A_BREAK), tmp_path / "run"
+    worse = (PLANNED, "--freeze", "--set=event.1.loss=0.8")
+    plan, frozen = layercast.json("plan", scenario, PLANNED), layercast.json(
+        "plan", scenario, *worse
+    )
+    assert frozen["planned_events"] == plan["planned_events"]
+    assert frozen["with_bursts"]["risk"] > 0.99
+    verdict = layercast.json("simulate", scenario, *worse, "--out", run, status=1)
+    assert layercast.json("report", run, status=1)["groups"] == verdict["groups"]
+
+
 @pytest.mark.parametrize(
     "settings, cause",
     [

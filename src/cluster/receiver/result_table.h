@@ -8,11 +8,11 @@
 #pragma once
 
 #include <atomic>
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
 
-#include <bitset>
 #include "core/base/bytes.h"
 #include "core/phone/outcome.h"
 #include "core/scenario/run_settings.h"

@@ -1,6 +1,7 @@
 #include "core/planner/planner.h"
 
 #include <algorithm>
+
 #include "core/coding/encoder.h"
 #include "core/planner/run/event_timeline.h"
 #include "core/planner/run/planner_memory.h"

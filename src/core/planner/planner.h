@@ -54,8 +54,8 @@
 #include <span>
 #include <string>
 #include <string_view>
-
 #include <vector>
+
 #include "core/base/bytes.h"
 #include "core/base/progress.h"
 #include "core/coding/plan.h"

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
+#include <utility>
 
 #include "core/base/bytes.h"
 #include "core/base/random.h"
@@ -24,6 +26,12 @@ RangeSet taken_round(const RangeSet& phones, std::uint64_t first, std::uint64_t 
   return taken;
 }
 
+double phones_gained(const Scenario& scenario, const Group& group, const CrowdMove& move) {
+  const Group& from = scenario.groups[move.from];
+  if (from.first_phone == group.first_phone) return -move.share * from.phones;
+  return scenario.groups[move.to].first_phone == group.first_phone ? move.share * from.phones : 0;
+}
+
 }  // namespace
 
 Range segments_during(const Scenario& scenario, const CrowdMove& move) {
@@ -34,17 +42,41 @@ Range segments_during(const Scenario& scenario, const CrowdMove& move) {
   return {first_from(move.start()), first_from(move.end())};
 }
 
-double mean_phones(const Scenario& scenario, const Group& group) {
-  double phones = group.phones;
+double phone_segments(const Scenario& scenario, const Group& group, Range segments) {
+  double sum = static_cast<double>(segments.size()) * group.phones;
   for (const CrowdMove& move : scenario.moves) {
-    const Group& from = scenario.groups[move.from];
-    const double away = move.share * from.phones *
-                        static_cast<double>(segments_during(scenario, move).size()) /
-                        scenario.segments;
-    if (from.first_phone == group.first_phone) phones -= away;
-    if (scenario.groups[move.to].first_phone == group.first_phone) phones += away;
+    const Range during = segments_during(scenario, move);
+    const std::uint64_t begin = std::max(during.begin, segments.begin);
+    const std::uint64_t end = std::min(during.end, segments.end);
+    if (begin < end) sum += phones_gained(scenario, group, move) * static_cast<double>(end - begin);
   }
-  return std::max(phones, 0.0);
+  return std::max(sum, 0.0);
+}
+
+double mean_phones(const Scenario& scenario, const Group& group) {
+  if (scenario.moves.empty()) return group.phones;
+  return phone_segments(scenario, group, {0, scenario.segments}) / scenario.segments;
+}
+
+double effective_segments(const Scenario& scenario, const Group& group) {
+  std::map<std::uint64_t, double> changes{{scenario.segments, 0}};
+  for (const CrowdMove& move : scenario.moves) {
+    const double gained = phones_gained(scenario, group, move);
+    if (gained == 0) continue;
+    const Range during = segments_during(scenario, move);
+    changes[during.begin] += gained;
+    changes[during.end] -= gained;
+  }
+  double phones = group.phones;
+  double sum = 0;
+  double squares = 0;
+  for (std::uint64_t last = 0; const auto& [segment, change] : changes) {
+    const auto length = static_cast<double>(segment - std::exchange(last, segment));
+    sum += length * phones;
+    squares += length * phones * phones;
+    phones += change;
+  }
+  return sum < 1 ? scenario.segments : sum * sum / squares;
 }
 
 Itinerary::Itinerary(const Scenario& scenario)

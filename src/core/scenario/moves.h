@@ -13,8 +13,14 @@ namespace layercast::inline scenario {
 // The run's segments that begin during the move.
 Range segments_during(const Scenario& scenario, const CrowdMove& move);
 
-// How many phones one of the scenario's groups has, as a mean over the run.
+// How many phones one of the scenario's groups has: summed over some segments, and as a mean over
+// the run.
+double phone_segments(const Scenario& scenario, const Group& group, Range segments);
 double mean_phones(const Scenario& scenario, const Group& group);
+
+// How many segments of equal weight would be as good a sample as the run's, which each weigh by the
+// group's phones at that time: Kish's effective size.
+double effective_segments(const Scenario& scenario, const Group& group);
 
 // A move, with the whole phones that it takes.
 struct Stay : CrowdMove {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <set>
-
 #include <utility>
+
 #include "core/scenario/event_channels.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/source.h"
@@ -91,6 +91,7 @@ Scenario under_events(const Scenario& scenario, const StruckSegments& struck) {
   if (scenario.assumption != Assumption::kNone) {
     Scenario assumed = as_assumed(scenario);
     assumed.events = scenario.events;
+    for (ChannelEvent& event : assumed.events) event.loss = event.assumed.value_or(event.loss);
     for (const EventChannel& channel : channels_under(assumed, struck))
       during.groups[channel.group].assumed = channel.loss;
     if (scenario.assumption == Assumption::kIndependent) assume_independent(during);

@@ -120,6 +120,7 @@ Json document_of(const Group& group, const Scenario& scenario) {
 
 Json document_of(const ChannelEvent& event, const Scenario& scenario) {
   Json table = keys_of(event.loss, scenario.modes);
+  if (event.assumed) table["assumed"] = keys_of(*event.assumed, scenario.modes);
   table.update({{"at_s", event.at_s}, {"for_s", event.for_s}});
   if (event.planned) table["planned"] = true;
   for (const std::size_t group : event.groups)

@@ -121,6 +121,9 @@ Scenario as_assumed(Scenario scenario) {
   for (Group& group : scenario.groups) {
     if (group.assumed) group.loss = *std::exchange(group.assumed, std::nullopt);
   }
+  for (ChannelEvent& event : scenario.events) {
+    if (event.assumed) event.loss = *std::exchange(event.assumed, std::nullopt);
+  }
   scenario.assumption = Assumption::kNone;
   std::erase_if(scenario.events, [](const ChannelEvent& event) { return !event.planned; });
   return scenario;

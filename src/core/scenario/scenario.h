@@ -133,6 +133,8 @@ struct ChannelEvent {
   std::vector<std::size_t> groups;
   LossModel loss;
   bool planned = false;
+  // What the planner is told instead of `loss`, if anything.
+  std::optional<LossModel> assumed;
 
   Duration start() const { return from_seconds(at_s); }
   Duration end() const { return from_seconds(at_s + for_s); }

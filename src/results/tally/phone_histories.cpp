@@ -1,6 +1,7 @@
 #include "results/tally/phone_histories.h"
 
 #include <utility>
+
 #include "core/scenario/source.h"
 #include "results/tally/playback.h"
 

@@ -2,11 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <span>
 #include <vector>
 
-#include <functional>
-#include <map>
 #include "core/base/ranges.h"
 #include "core/phone/outcome.h"
 #include "results/tally/bands.h"

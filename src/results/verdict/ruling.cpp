@@ -5,8 +5,8 @@
 
 #include <algorithm>
 #include <array>
-
 #include <utility>
+
 #include "core/base/bytes.h"
 #include "core/scenario/file/trace_spots.h"
 #include "core/scenario/moves.h"

@@ -172,18 +172,15 @@ double add_unlucky_phones(std::span<const float> sample, double failures, Lumps&
   return sum > 0 ? std::max(squares / sum - sum / phones, 1.0) : 1;
 }
 
-double risk_as_sampled(const Scenario& scenario, const Group& group, const GroupFailure& failure) {
+// For so many judged phones, all through a run of so many segments.
+double risk_among(double phones, double in_run, double promise, const GroupFailure& failure) {
   constexpr double kRounding = 1e-6;
   constexpr double kRareLength = 1e-6;
-  if (group.target_layer == 0 || group.phones == 0) return 0;
   // Segments that are shed come off what the run allows.
-  const double shed = std::round(failure.shed * scenario.segments);
-  const double segments = scenario.segments - shed;
-  // Phones that leave make the sample smaller. Visitors are not counted on.
-  const double staying = std::min<double>(group.phones, mean_phones(scenario, group));
-  const double phones = std::max(1.0, std::round(staying * group.coverage));
+  const double shed = std::round(failure.shed * in_run);
+  const double segments = in_run - shed;
   const double tries = phones * segments;
-  const double allowed = phones * (scenario.segments * (1 - scenario.promise) - shed);
+  const double allowed = phones * (in_run * (1 - promise) - shed);
   const double most = std::min(std::floor(allowed + kRounding), tries - 1);
   if (most < 0) return 1;
 
@@ -237,6 +234,21 @@ double risk_as_sampled(const Scenario& scenario, const Group& group, const Group
   return lumps.more_than(most, [&](double left) {
     return std::min(in_any_seats.more_than(left), in_worst_seats.more_than(left));
   });
+}
+
+// A move weighs the segments unevenly. Bad seats then tell most among the phones that stay for the
+// whole run, and a shared fade in the few segments that have the crowd.
+double risk_as_sampled(const Scenario& scenario, const Group& group, const GroupFailure& failure) {
+  if (group.target_layer == 0 || group.phones == 0) return 0;
+  const auto risk_of = [&](double phones, double segments) {
+    return risk_among(std::max(1.0, std::round(phones * group.coverage)), segments,
+                      scenario.promise, failure);
+  };
+  const double mean = mean_phones(scenario, group);
+  const double staying = risk_of(std::min<double>(group.phones, mean), scenario.segments);
+  if (scenario.moves.empty()) return staying;
+  const double crowded = std::round(effective_segments(scenario, group));
+  return std::max(staying, risk_of(mean * scenario.segments / crowded, crowded));
 }
 
 }  // namespace

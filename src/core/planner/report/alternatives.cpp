@@ -70,8 +70,8 @@ class OfferSearch {
         [&] { found.capped = fits_when_capped(); },
         [&] { found.no_margin = fits_in(memory_.without_margin(), scenario_.shed_peaks); },
         [&] {
-          found.shed_peaks =
-              !has_events() && needed_.policy.uses_covers() && fits_in(memory_, true);
+          found.shed_peaks = !has_events() && scenario_.moves.empty() &&
+                             needed_.policy.uses_covers() && fits_in(memory_, true);
         }};
     in_parallel(searches_.size(),
                 threads_for(needed_.slots().value_or(memory_.problem().largest_budget())),

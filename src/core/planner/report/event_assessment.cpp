@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/planner/run/planner_memory.h"
+#include "core/scenario/moves.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -13,6 +14,22 @@ std::vector<double> shares_of(const Planner& planner) {
   for (const EventPlan& plan : planner.event_plans()) {
     shares.push_back(static_cast<double>(plan.segments.count()) / planner.given().segments);
     shares.front() = std::max(shares.front() - shares.back(), 0.0);
+  }
+  return shares;
+}
+
+// Likewise, of all that a group's phones and visitors spend there.
+std::vector<double> shares_of(const Planner& planner, const Group& group) {
+  const Scenario& scenario = planner.given();
+  const double all = phone_segments(scenario, group, {0, scenario.segments});
+  if (all < 1) return shares_of(planner);
+  std::vector<double> shares{1};
+  for (const EventPlan& plan : planner.event_plans()) {
+    double share = 0;
+    for (const Range range : plan.segments.ranges())
+      share += phone_segments(scenario, group, range) / all;
+    shares.push_back(share);
+    shares.front() = std::max(shares.front() - share, 0.0);
   }
   return shares;
 }
@@ -29,14 +46,15 @@ double failure_outside_events(const Planner& planner, double bound, double share
 }
 
 Prediction mixed(const Planner& planner, std::span<const Prediction> parts, bool is_planned_for) {
-  const std::vector<double> shares = shares_of(planner);
+  const Scenario& scenario = planner.given();
   Prediction whole{std::vector<GroupPrediction>(parts.front().groups.size())};
-  for (std::size_t part = 0; part < parts.size(); ++part) {
-    const double share = shares[part];
-    whole.mean_kbps += share * parts[part].mean_kbps;
-    whole.risk = std::max(whole.risk, parts[part].risk);
-    for (std::size_t index = 0; GroupPrediction & group : whole.groups) {
-      const GroupPrediction& its = parts[part].groups[index++];
+  for (const Prediction& part : parts) whole.risk = std::max(whole.risk, part.risk);
+  for (std::size_t index = 0; index < whole.groups.size(); ++index) {
+    GroupPrediction& group = whole.groups[index];
+    const std::vector<double> shares = shares_of(planner, scenario.groups[index]);
+    for (std::size_t part = 0; part < parts.size(); ++part) {
+      const double share = shares[part];
+      const GroupPrediction& its = parts[part].groups[index];
       const double worst = 1 - its.worst_success;
       group.worst_success -=
           part == 0 ? failure_outside_events(planner, worst, share, is_planned_for) : share * worst;
@@ -51,6 +69,8 @@ Prediction mixed(const Planner& planner, std::span<const Prediction> parts, bool
       group.risk = std::max(group.risk, its.risk);
       group.trace_limits_risk |= its.trace_limits_risk;
     }
+    whole.mean_kbps +=
+        group.mean_kbps * mean_phones(scenario, scenario.groups[index]) / scenario.phones();
   }
   return whole;
 }

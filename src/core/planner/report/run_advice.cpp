@@ -49,6 +49,7 @@ std::pair<std::uint32_t, std::uint8_t> usual_packets(const PlannedRun& run, std:
 
 Scenario with_true_channels(Scenario scenario) {
   for (Group& group : scenario.groups) group.assumed.reset();
+  for (ChannelEvent& event : scenario.events) event.assumed.reset();
   scenario.assumption = Assumption::kNone;
   return scenario;
 }

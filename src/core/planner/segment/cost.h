@@ -5,11 +5,11 @@
 // A failure past its limit adds a penalty that outweighs all of that.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
 
-#include <array>
 #include "core/planner/segment/policy.h"
 
 namespace layercast::inline planner {

@@ -1,10 +1,10 @@
 // The [[group]], [[event]] and [[move]] tables.
 #include <algorithm>
-
 #include <cmath>
 #include <map>
 #include <set>
 #include <utility>
+
 #include "core/scenario/limits.h"
 #include "core/scenario/schema/schema.h"
 #include "core/scenario/wording.h"
@@ -20,6 +20,13 @@ LossModel read_group_channel(const Setting& document, const Setting& table,
   LossModel model = read_channel(table, keys, scenario, attachments);
   model.cell_fades = read_shared_fades(document["shared_fades"]);
   return model;
+}
+
+LossModel read_event_channel(const Setting& table, const Scenario& scenario,
+                             Attachments& attachments) {
+  std::vector<std::string_view> keys{"at_s", "for_s", "group", "planned"};
+  if (attachments.are_stored()) keys.emplace_back("assumed");
+  return read_channel(table, keys, scenario, attachments);
 }
 
 // Only stored settings have this table. It holds the whole model, with the cell's part.
@@ -188,8 +195,8 @@ std::vector<Group> read_groups(const Setting& document, const Scenario& scenario
 }
 
 ChannelEvent read_event(const Setting& table, const Scenario& scenario, Attachments& attachments) {
-  ChannelEvent event{
-      .loss = read_channel(table, {"at_s", "for_s", "group", "planned"}, scenario, attachments)};
+  ChannelEvent event{.loss = read_event_channel(table, scenario, attachments)};
+  if (table["assumed"]) event.assumed = read_channel(table["assumed"], {}, scenario, attachments);
   event.at_s = table["at_s"].number({0, kLongestRunS});
   event.for_s = table["for_s"].number(Bounds::above(0, kLongestRunS));
   event.groups = read_group_list(table["group"], scenario.groups);
@@ -199,6 +206,8 @@ ChannelEvent read_event(const Setting& table, const Scenario& scenario, Attachme
 
 std::vector<CrowdMove> read_moves(const Setting& list, const Scenario& scenario) {
   constexpr double kRounding = 1e-9;
+  if (scenario.shed_peaks)
+    list.refuse("does not go with shed_peaks: a group may be fullest just when its target is shed");
   std::vector<CrowdMove> moves;
   std::vector<Setting> tables;
   for (const Setting& table : list.list(kMaxMoves)) {
@@ -234,6 +243,17 @@ void assume_channels_of(const Setting& document, const Setting& changed, Scenari
                                ", so there is no channel to freeze for it");
     }
     group.assumed = read_group_channel(document, *table, believed, attachments);
+  }
+  const std::vector<Setting> events =
+      document["event"] ? document["event"].list(kMaxEvents) : std::vector<Setting>();
+  for (std::size_t index = 0; index < scenario.events.size(); ++index) {
+    if (!scenario.events[index].planned) continue;
+    // Events have no names, so after one is taken out nothing says which is which.
+    if (index >= events.size() || scenario.events.size() < events.size()) {
+      document["event"].refuse("the file has other events, so planned event " +
+                               std::to_string(index + 1) + " has no channel to freeze");
+    }
+    scenario.events[index].assumed = read_event_channel(events[index], believed, attachments);
   }
   scenario.assumption = Assumption::kFrozen;
 }
