@@ -46,7 +46,9 @@ def test_sharing_saves_only_where_the_peaks_fall_apart(layercast: Program, tmp_p
 
 
 def test_a_stream_that_nobody_watches_needs_no_slots(layercast: Program, tmp_path: Path) -> None:
-    plan = layercast.json("plan", two_cameras(tmp_path), "--set=group.1.watches=goal", "--compare")
+    plan = layercast.json(
+        "plan", two_cameras(tmp_path), "--set=group.bowl.watches=goal", "--compare"
+    )
     assert [one["min_budget_alone"] for one in plan["streams"]] == [0, plan["min_budget"]]
 
 
