@@ -16,6 +16,7 @@ OPEN = {
     "S229",
     "S230",
     "S321",
+    "S462",
 }
 
 # Bugs that were found twice: the later ID, and the first.

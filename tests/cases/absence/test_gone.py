@@ -86,6 +86,19 @@ def test_nor_is_one_that_crashes_without_a_supervisor():
     conclude(not gone and failed > 0, f"{gone} gone, and {failed} failed")
 
 
+@fault_case("S461")
+def test_nor_one_whose_supervisor_crashes():
+    """The host cannot outlive it, and no service manager starts either again."""
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    cluster = small_cluster(2, STAND).start().serving()
+    run = cluster.run("run", "--segments=12", "--wait=8").on_air()
+    run.at(1.5)
+    cluster.nodes["host-2"].send_signal(signal.SIGABRT)
+    verdict = run.result()
+    gone, failed = verdict["absences"].get("gone", 0), verdict["causes"].get("failed", 0)
+    conclude(not gone and failed > 0, f"{gone} gone, and {failed} failed")
+
+
 @fault_case("S226")
 def test_nor_one_that_hangs_without_a_supervisor():
     """Under `node --once`, a host stands still for good on a machine that runs on."""

@@ -14,11 +14,12 @@ constexpr Duration kWaitForProcess = std::chrono::milliseconds(700);
 }  // namespace
 
 RegistryFollower::RegistryFollower(Loop& loop, Network& network, const Layout& layout,
-                                   const Node* self)
+                                   const Node* self, Ways ways)
     : loop_(loop),
       network_(network),
       layout_(layout),
       self_(self),
+      ways_(ways),
       beats_(loop.every(kWaitForMachine, [this] { tend(); })) {
   if (self != nullptr) doubt_own_address(*self);
   // Commits wait for the members, so those are spared the hosts' handshakes.
@@ -45,7 +46,7 @@ void RegistryFollower::tend() {
   dialled_at_ = now;
   links_.emplace_back(loop_, network_, layout_, self_, keepers_[links_.size()],
                       [this](const RegistryEntry& entry) {
-                        const bool keeps_own_way = self_ == nullptr && entry.moves == 0;
+                        const bool keeps_own_way = ways_ == Ways::kOwn && entry.moves == 0;
                         if (!keeps_own_way) entry.node->note_location(entry.location);
                       });
 }

@@ -12,9 +12,12 @@ namespace layercast::inline control {
 // shows in Node::latest() of the layout's nodes.
 class RegistryFollower {
  public:
-  // `self` is null for a supervisor and for the operator, which may have ways of its own to the
-  // nodes, such as tunnels. So those keep to their layouts for nodes that have not moved.
-  RegistryFollower(Loop& loop, Network& network, const Layout& layout, const Node* self);
+  // To the nodes that have not moved. The operator's layout may have its own, such as tunnels.
+  enum class Ways { kShared, kOwn };
+
+  // `self` is null for a supervisor and for the operator.
+  RegistryFollower(Loop& loop, Network& network, const Layout& layout, const Node* self,
+                   Ways ways = Ways::kShared);
 
  private:
   void tend();
@@ -23,6 +26,7 @@ class RegistryFollower {
   Network& network_;
   const Layout& layout_;
   const Node* self_;
+  const Ways ways_;
   std::vector<Node> keepers_;  // In the order in which they are tried.
   std::list<RegistryLink> links_;
   Instant dialled_at_;  // The last of them.

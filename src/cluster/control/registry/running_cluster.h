@@ -18,7 +18,7 @@ class RunningCluster : public ClusterDirectory {
  private:
   Loop loop_;
   Network network_{loop_, keys_of(kOperator)};
-  RegistryFollower follower_{loop_, network_, layout(), nullptr};
+  RegistryFollower follower_{loop_, network_, layout(), nullptr, RegistryFollower::Ways::kOwn};
   std::thread thread_;
 };
 

@@ -61,6 +61,12 @@ void SupervisedNode::ask_to_end() {
   signal_group(SIGCONT);
 }
 
+void SupervisedNode::abort() {
+  signal_node(SIGABRT);
+  signal_group(SIGCONT);
+  if (child_) child_->wait();
+}
+
 void SupervisedNode::start(const std::vector<int>& cpus) {
   if (child_ || down_.holds()) return;
   started_ = BootClock::now();

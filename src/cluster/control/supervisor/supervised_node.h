@@ -39,6 +39,8 @@ class SupervisedNode {
 
   // Lets many nodes end side by side, before their destructors wait for them.
   void ask_to_end();
+  // Ends the node as if by its own fault, and waits for that. Safe in a signal handler.
+  void abort();
 
  private:
   // One kind of fault, which lasts until the latest end of those that struck.

@@ -6,6 +6,7 @@
 
 #include <future>
 #include <list>
+#include <tuple>
 
 #include "cluster/control/control.pb.h"
 #include "cluster/control/registry/follower.h"
@@ -13,7 +14,9 @@
 #include "cluster/control/supervisor/host_ward.h"
 #include "cluster/control/supervisor/supervised_node.h"
 #include "os/companion.h"
+#include "os/fatal_signals.h"
 #include "os/programs.h"
+#include "os/restart.h"
 
 namespace layercast::inline control {
 namespace {
@@ -121,6 +124,14 @@ ExitStatus supervise_node(NodeRequest request) {
       spdlog::warn("the node {}, and starts again", ending.describe());
     }
   });
+  // The node would die with this process, and a host would then pass for absent.
+  const Restart restart;
+  const OnFatalSignal crash([&] {
+    constexpr std::string_view kWords = "The supervisor crashed, and starts again.\n";
+    std::ignore = write(STDERR_FILENO, kWords.data(), kWords.size());
+    node.abort();
+    restart.now();
+  });
   const auto collect_endings = [&] {
     collect_children([&](pid_t pid) {
       const bool is_node = node.is(pid);
@@ -148,7 +159,11 @@ ExitStatus supervise_node(NodeRequest request) {
     operators.remove_if([](const auto& old) { return !old->is_open(); });
     operators.push_back(std::move(link));
   });
-  loop.run();
+  try {
+    loop.run();
+  } catch (const std::exception&) {
+    std::terminate();  // Unwinding would ask the node to end, and a host would say goodbye.
+  }
   if (ward) finish_telling(loop, *ward);
   return status;
 }

@@ -8,6 +8,8 @@
 namespace layercast {
 namespace {
 
+using Ways = RegistryFollower::Ways;
+
 // As in a process of its own, it shares no layout with the others.
 struct Participant {
   Participant(TestCluster& cluster, const std::string& name,
@@ -20,7 +22,8 @@ struct Participant {
       network.listen(*self);
       registry.emplace(cluster.loop, network, directory.layout(), *self);
     } else {
-      follower.emplace(cluster.loop, network, directory.layout(), self);
+      follower.emplace(cluster.loop, network, directory.layout(), self,
+                       self != nullptr ? Ways::kShared : Ways::kOwn);
     }
   }
 
@@ -71,6 +74,18 @@ TEST_F(Registries, TellANodeWhereItIsIfItsLayoutDoesNot) {
   const Participant in_pool(cluster, "host-1", "");
   EXPECT_EQ(in_pool.directory.layout().find("host-1")->latest().address, "");
   EXPECT_TRUE(learns(in_pool, "host-1", "127.0.0.1"));
+}
+
+TEST_F(Registries, TellASupervisorWithAnOlderLayoutWhatTheyTellItsHost) {
+  const Participant keeper(cluster, "collector-1");
+  ClusterDirectory older = ClusterDirectory::open(cluster.directory.path());
+  older.relocate(*older.layout().find("collector-2"),
+                 {"127.0.0.2", cluster.node("collector-2").first_port});
+  Network network(cluster.loop, older.keys_of("host-1"));
+  const RegistryFollower supervisor(cluster.loop, network, older.layout(), nullptr);
+  const Node& node = *older.layout().find("collector-2");
+  EXPECT_TRUE(
+      cluster.loop.run_until([&] { return node.latest().address == "127.0.0.1"; }, kPatience));
 }
 
 TEST_F(Registries, TakeNobodysWordForAnotherNode) {
