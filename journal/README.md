@@ -20,6 +20,7 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [Decoder](decoder.md) | Peeling, inactivation or elimination, and the model of their cost |
 | [Channel](channel.md) | How a phone's losses are drawn |
 | [SINR](sinr.md) | How a seat's SINR, fading and drift become losses in each mode |
+| [Doppler echoes](doppler-echoes.md) | How a plan allows for packets in step with the Doppler period |
 | [A channel that runs on](channel-over-time.md) | Finding any moment of a phone's fades without its past |
 | [Air periods](air-periods.md) | Periods that a segment does not hold whole |
 | [Modes under fading](modes-under-fading.md) | Why a mode's mean loss is not enough |

@@ -50,7 +50,7 @@ Packets are *in step* if their gap is a whole number of Doppler periods, or up t
 
 Waste is how many more source packets true fading would allow, in percent. Today's chain differs from the first in its [rare fades](bugs/S141-slowed-chain-fades-too-seldom.md). That changed
 the waste only at k = 100, where it was 1 / 10 / 9. The slower chain took sqrt(fd / 2) Hz with a line of sight and sqrt(5 fd) without, but left fading up to 2 Hz alone. It nearly doubles
-the cost at 2 to 10 Hz and still fails, so it lost, and [packets in step](bugs/S142-packets-in-step-with-doppler.md) remain open.
+the cost at 2 to 10 Hz and still fails, so it lost. Packets in step now get [a slower chain of their own](doppler-echoes.md).
 
 ## Drift
 
@@ -123,11 +123,11 @@ Two small changes allow for the BLER curve and for the limits below. k counts as
 Fades that begin less than once in 20 Doppler periods begin as often as the BLER truly passes 10%, up to that rate.
 
 Where a plan allows 0.5%, true Clarke and Rice fading from 0.3 to 300 Hz failed at most 0.72% of the
-blocks, but for the first case here.
+blocks.
 
 | Limit | Effect |
 |---|---|
-| With a line of sight, a layer's packets may lie a whole number of Doppler periods apart, to within an eighth of one | They then fade alike, which a chain cannot show, and up to 6% of blocks truly fail ([S142](bugs/S142-packets-in-step-with-doppler.md)). A layer with more packets a second than 1.1 times `doppler_hz` is clear of this. |
+| With a line of sight, a layer's packets may lie a whole number of Doppler periods apart, to within an eighth of one | They then fade alike, which a chain cannot show. The planner [adds what that costs](doppler-echoes.md), and the phones do not meet it. |
 | A chain's fades are exponential, and true ones are more even | It asks for more packets than true fading needs, and far more for slow fading with a line of sight. The [journal](sinr.md) has the figures. |
 | A `doppler_hz` above 10 counts as 10 | A faster chain would ask for too few packets. |
 | A chain forgets its state at most 32 times in a Doppler period | The briefest fades last longer. |

@@ -22,7 +22,17 @@ None is possible. Each of these files is byte for byte the honest log of two wal
 | 100 rows of 100, 50 of 200 and 100 of 100, with `interval_ms = 1200`. One loses 40 of 200. | Polls of 1 s, 2 s and 1 s: 400 ms | Polls of 1.2 s, and a rate that doubles for a minute: 240 ms |
 
 Any reader gives both walks one answer. The only reading that is never too small takes every row with a loss for dead: one lost packet
-may be all that was sent between two key frames. That would refuse nearly every log of counts. So `docs/traces.md` says what a log needs.
+may be all that was sent between two key frames. That would refuse nearly every log of counts. These are the smallest budgets for 800 kbit/s,
+from 300 rows of a steady 200 packets a second:
+
+| Loss | As it is read | Every row with a loss is dead |
+|---|---|---|
+| 18 outages of 400 ms | 129 | 211 |
+| 0.1%, scattered | 102 | No plan |
+| 2%, scattered | 106 | No plan |
+
+A refusal cannot single out such a file either. It would meet every log of counts, also those from the manual's own iperf3 command, until its owner
+set a key to say that the stream was steady. So `docs/traces.md` says what a log needs.
 
 ## Cost
 

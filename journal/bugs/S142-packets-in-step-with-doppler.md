@@ -1,6 +1,6 @@
 # S142: Packets in step with the Doppler period fail oftener than planned
 
-Status: open
+Status: fixed
 Found by: a reviewer of the SINR channel, who is a model, against true fading.
 
 ## How it showed
@@ -15,12 +15,13 @@ A chain has forgotten by then. Without a line of sight the correlation is square
 
 ## Fix
 
-None yet. A slower chain nearly doubled the cost at 2 to 10 Hz and still failed 2.6%: see [sinr.md](../sinr.md). Uneven gaps between a layer's packets should remove the cause, and were not tried.
+The planner slows each layer's chain until it matches the true correlation at that layer's packets, and adds what it then fails oftener. Phones keep their chain.
+[doppler-echoes.md](../doppler-echoes.md) has the measurements, and the designs that lost.
 
 ## Cost
 
-None.
+Sparse layers under a line of sight get more packets, also where they are out of step. Other plans are as they were.
 
 ## Test
 
-`tests/cases`, case S142, which is expected to fail.
+`tests/cases`, case S142, and the unit tests `DopplerEcho` and `EchoExcess`.

@@ -9,23 +9,36 @@ from cases.harness.commands import as_json
 from cases.marks import case
 
 PACKETS, SOURCES, RICIAN_K, MARGIN_DB = 20, 9, 4, 3
+EVEN = [2 * packet / PACKETS for packet in range(PACKETS)]
 
 
-def true_failure(doppler_hz: float) -> float:
-    """For even packets over 2 s, under a line of sight and a sum of scattered waves."""
+def true_failure(doppler_hz, seconds=EVEN, sources=SOURCES, margin_db=MARGIN_DB):
+    """For packets at these times, under a line of sight and a sum of scattered waves."""
     blocks, waves = 6000, 32
     draw = random.Random(1)
     failures = 0
     for _ in range(blocks):
-        gains = [complex(math.sqrt(RICIAN_K))] * PACKETS
+        gains = [complex(math.sqrt(RICIAN_K))] * len(seconds)
         for index in range(waves):
             hz = doppler_hz * math.cos(math.pi * (index + draw.random()) / waves)
-            step = cmath.rect(1, math.tau * hz * 2 / PACKETS)
+            turns = [cmath.rect(1, math.tau * hz * second) for second in seconds]
             wave = cmath.rect(math.sqrt(draw.expovariate(waves)), math.tau * draw.random())
-            gains = [gain + wave * step**packet for packet, gain in enumerate(gains)]
-        level = (RICIAN_K + 1) * 10 ** (-MARGIN_DB / 10)
-        failures += sum(abs(gain) ** 2 > level for gain in gains) < SOURCES
+            gains = [gain + wave * turn for gain, turn in zip(gains, turns)]
+        level = (RICIAN_K + 1) * 10 ** (-margin_db / 10)
+        failures += sum(abs(gain) ** 2 > level for gain in gains) < sources
     return failures / blocks
+
+
+def link(doppler_hz):
+    return f"""
+mode = [{{ name = "only", packet_bytes = 1000, sinr_db = 0.26 }}]
+[[group]]
+name = "a"
+phones = 1000
+target_layer = 1
+sinr_db = {MARGIN_DB}
+fading = {{ doppler_hz = {doppler_hz}, rician_k = {RICIAN_K} }}
+"""
 
 
 @case("S142")
@@ -40,15 +53,38 @@ segment_ms = 2000
 spread_ms = 0
 video.layer_kbps = [{SOURCES * 4}]
 coding.packets = [{PACKETS}]
-mode = [{{ name = "only", packet_bytes = 1000, sinr_db = 0.26 }}]
-[[group]]
-name = "a"
-phones = 1000
-target_layer = 1
-sinr_db = {MARGIN_DB}
-fading = {{ doppler_hz = {doppler_hz}, rician_k = {RICIAN_K} }}
+{link(doppler_hz)}
 """,
     )
     planned = 1 - as_json("plan", scenario)["groups"][0]["worst_success"]
     true = true_failure(doppler_hz)
     conclude(true <= planned + 0.002, f"{planned:.2%} should fail, and {true:.2%} do")
+
+
+@case("S430")
+def test_the_smallest_budget_and_its_headroom_hold_in_windows_that_are_in_step():
+    """A dense layer in ten windows a second, at 10 Hz with a line of sight, gets enough slots."""
+    doppler_hz, sources = 7 if CONTROL else 10, 25
+    scenario = write(
+        "s.toml",
+        f"""
+budget = 200
+segment_ms = 2000
+spread_ms = 0
+air = {{ period_ms = 100, on_ms = 10 }}
+video.layer_kbps = [{sources * 4}]
+{link(doppler_hz)}
+""",
+    )
+    budget = as_json("plan", scenario)["min_budget"]
+    plan = as_json("plan", scenario, f"--set=budget={budget}")
+    places = [divmod(20 * slot, budget) for slot, layer in enumerate(plan["schedule"]) if layer]
+    seconds = [window / 10 + along / budget / 100 for window, along in places]
+    lowest_db = MARGIN_DB - plan["groups"][0]["headroom"]["sinr_db"]
+    true, at_lowest = (
+        true_failure(doppler_hz, seconds, sources, db) for db in (MARGIN_DB, lowest_db)
+    )
+    conclude(
+        true <= 0.005 and at_lowest <= 0.01,
+        f"in {budget} slots {true:.2%} fail, and {at_lowest:.2%} with the headroom spent",
+    )

@@ -4,6 +4,7 @@
 
 #include "core/base/parallel.h"
 #include "core/base/random.h"
+#include "core/planner/evaluation/echo_excess.h"
 #include "core/planner/made_once.h"
 
 namespace layercast::inline planner {
@@ -11,6 +12,14 @@ namespace {
 
 bool is_shed(const PlacedLayer& layer) {
   return layer.allocation.packets < layer.allocation.source_packets;
+}
+
+double lost_to_echoes(const Promise& promise, const Cases& cases) {
+  EchoExcess excess(promise.phones);
+  double sum = 0;
+  for (std::size_t index = 0; index < cases.size() && excess.has_line_of_sight(); ++index)
+    sum += cases.weights[index] * excess.of(cases.slots, cases.needed(index).layers);
+  return sum;
 }
 
 // A run's segments are placed once for all of its claims, as far as they fit in memory.
@@ -33,7 +42,8 @@ class PlacedRun {
     const Promise& promise = *claim.promise;
     const std::vector<double> lost = lost_anyway(promise);
     const Cases cases = cases_of(promise, lost);
-    double known = 0;
+    const double of_echoes = lost_to_echoes(promise, cases);
+    double known = of_echoes;
     for (std::size_t index = 0; index < lost.size(); ++index)
       known += run_.classes()[index].share * lost[index];
     inquiry.limit = claim.allowed - known;
@@ -42,6 +52,7 @@ class PlacedRun {
     Finding found = claim.is_only_screened ? certify_as_given(cases, promise.phones, inquiry)
                     : promise.is_mean      ? certify_mean(cases, promise.phones, inquiry)
                                       : certify_worst(cases, promise.phones.front().phone, inquiry);
+    if (of_echoes > 0) found.certainty = std::max(found.certainty, Certainty::kBound);
     // Headers in the other modes were not counted.
     for (std::size_t index = 0; index < cases.size() && found.certainty == Certainty::kExact;
          ++index) {

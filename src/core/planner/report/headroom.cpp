@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "core/base/parallel.h"
+#include "core/planner/evaluation/echo_excess.h"
 #include "core/planner/evaluation/phone_sets.h"
 #include "core/planner/evaluation/run_reach.h"
 #include "core/planner/probability/chance.h"
@@ -80,24 +81,24 @@ bool is_one_of_many(const Scenario& scenario) {
 
 // The layers' exact failures mostly decide it without any path.
 bool keeps_promise(const Scenario& scenario, const Broadcast& broadcast, const Group& group) {
+  const LossModel& model = group.loss;
+  const std::span<const PlacedLayer> needed = broadcast.needed_for(group.target_layer, model);
+  const double wanted =
+      scenario.promise + EchoExcess(judged_phones(group)).of(broadcast.slots, needed);
   const auto precision_for = [&](std::size_t batches) {
     Precision precision = Precision::for_groups_of(scenario, batches);
-    precision.decides = scenario.promise;
+    precision.decides = wanted;
     return precision;
   };
-  const LossModel& model = group.loss;
   const std::vector<WeightedPhone> phones = kinds_of_phone(model, 0, group.coverage);
   // Any higher rendition meets the target too.
   if (phones.empty() || broadcast.are_renditions) {
     return reach_over(broadcast, model, 0, group.coverage, group.target_layer, precision_for(4))
-               .chance.back() >= scenario.promise;
+               .chance.back() >= wanted;
   }
   Sampling sampling = precision_for(8).sampling;
-  const std::span<const PlacedLayer> needed = broadcast.needed_for(group.target_layer, model);
   const double spoiled = chance_spoiled(model, needed);
-  const auto is_rare = [&](double failure) {
-    return either(failure, spoiled) <= 1 - scenario.promise;
-  };
+  const auto is_rare = [&](double failure) { return either(failure, spoiled) <= 1 - wanted; };
   sampling.batches =
       batches_for(broadcast.slots, sampling.batches / (phones.size() > 1 ? 2 : 1), 1);
 
@@ -122,6 +123,23 @@ bool keeps_promise(const Scenario& scenario, const Broadcast& broadcast, const G
     least[index] = most[index] = phones[index].weight * Evaluator::odds_of(results[index]).failure;
   }
   return is_rare(sum(most));
+}
+
+double lost_to_echoes(const PlannedRun& run, std::span<const PlacedPick> picks,
+                      const Group& group) {
+  EchoExcess excess(judged_phones(group));
+  if (!excess.has_line_of_sight() || group.target_layer == 0) return 0;
+  const Ladder ladder = run.policy().problem().ladders()[group.stream];
+  const std::size_t end = ladder.in_plan(group.target_layer);
+  const std::size_t first = ladder.first_needed_for(group.target_layer);
+  double sum = 0;
+  double all = 0;
+  for (const PlacedPick& pick : picks) {
+    sum +=
+        pick.weight * excess.of(run.block().slots, pick.segment->needed_in(first, end, group.loss));
+    all += pick.weight;
+  }
+  return sum / all;
 }
 
 class HeadroomSearch {
@@ -258,7 +276,8 @@ PromiseCheck promise_check(const Planner& planner) {
   std::vector<PlacedPick> placed =
       strata->placed_picks(picks_for_each_group(scenario, run, kPicks));
   return [&scenario, strata, picks = std::move(placed)](const Group& group) {
-    return sample_reach(*strata, picks, group).on_target >= scenario.promise;
+    return sample_reach(*strata, picks, group).on_target >=
+           scenario.promise + lost_to_echoes(*strata, picks, group);
   };
 }
 

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "core/base/parallel.h"
+#include "core/planner/evaluation/echo_excess.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/probability/rank.h"
 #include "core/planner/probability/recursion.h"
@@ -119,11 +120,14 @@ double failure_of(const LayerCode& code, std::uint32_t sources, std::span<const 
   return failure;
 }
 
-// For each K from 1 to N + 2, from the chance of each count.
-std::vector<float> log_hazards_of(const LayerCode& code, std::vector<double> fewer) {
+// For each K from 1 to N + 2, from the chance of each count and EchoExcess::by_count().
+std::vector<float> log_hazards_of(const LayerCode& code, std::vector<double> fewer,
+                                  std::span<const double> excess) {
   const std::size_t packets = fewer.size() - 1;
   fewer.push_back(0);
   std::exclusive_scan(fewer.begin(), fewer.end(), fewer.begin(), 0.0);
+  for (std::size_t heard = 0; heard < excess.size(); ++heard)
+    fewer[heard + 1] = std::clamp(fewer[heard + 1] + excess[heard], fewer[heard], fewer.back());
   std::vector<float> found;
   found.reserve(packets + 2);
   double before = -1;
@@ -203,7 +207,9 @@ OddsTable::Column OddsTable::work_out(std::size_t layer, std::uint8_t mode,
     std::vector<double> counts = exact_counts({lane.phone, mode}, slots);
     if (counts.empty()) counts = counts_over_drift(slots, lane.phone, mode);
     if (counts.empty()) counts = sampled_counts(slots, lane, mode);
-    by_lane[index] = log_hazards_of(problem_.plain_code(layer), std::move(counts));
+    EchoExcess excess(std::array{WeightedPhone{lane.phone}});
+    by_lane[index] =
+        log_hazards_of(problem_.plain_code(layer), std::move(counts), excess.by_count(slots, mode));
   });
   Column column((packets + 2) * quads(), Quad{} + kNeverFails);
   for (std::size_t index = 0; index < lanes_.size(); ++index) {

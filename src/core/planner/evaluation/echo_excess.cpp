@@ -1,0 +1,101 @@
+#include "core/planner/evaluation/echo_excess.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/base/portable_math.h"
+#include "core/channel/radio/doppler_echo.h"
+#include "core/planner/probability/recursion.h"
+#include "core/planner/probability/thinned_odds.h"
+
+namespace layercast::inline planner {
+namespace {
+
+// The chance of each offset in dB.
+std::map<double, double> offsets_of(const SlowDrift& drift) {
+  const int most = drift.deviation_db > 0 ? 5 * SlowDrift::kStepsInDeviation : 0;
+  std::map<double, double> chances;
+  double all = 0;
+  for (int step = -most; step <= most; ++step) {
+    const double deviations = 1.0 * step / SlowDrift::kStepsInDeviation;
+    const double density = portable_exp(-deviations * deviations / 2);
+    chances[drift.offset_db(step)] += density;
+    all += density;
+  }
+  for (auto& [offset_db, chance] : chances) chance /= all;
+  return chances;
+}
+
+}  // namespace
+
+EchoExcess::EchoExcess(std::span<const WeightedPhone> phones)
+    : worst_(std::ranges::max(phones, {}, [](const WeightedPhone& each) {
+               return each.phone.placement;
+             }).phone) {
+  const std::optional<RadioLink>& radio = worst_.loss->radio;
+  if (!radio) return;
+  fading_ = radio->propagation->fading().value_or(Fading());
+  if (fading_.rician_k == 0) return;
+  // The levels lie about a third of the fading's deviation apart, and the worst seat is one of
+  // them. What lies between two is shared between them.
+  const double step_db = std::min(1.0, 2 / std::sqrt(fading_.rician_k));
+  const double worst_db = radio->seats->at(worst_.placement);
+  for (const auto& [offset_db, chance] : offsets_of(radio->propagation->drift())) {
+    for (const auto& [phone, weight] : phones) {
+      const double steps = (radio->seats->at(phone.placement) - worst_db + offset_db) / step_db;
+      const double below = std::floor(steps);
+      const double onwards = steps - below;
+      levels_[worst_db + below * step_db] += weight * chance * (1 - onwards);
+      if (onwards > 0) levels_[worst_db + (below + 1) * step_db] += weight * chance * onwards;
+    }
+  }
+}
+
+std::span<const double> EchoExcess::by_count(const UsedSlots& slots, std::uint8_t mode) {
+  constexpr double kAlikeSpans = 0.05;
+  const std::optional<Fading> slowed = slowed_for_echoes(fading_, slots.ms);
+  if (!slowed) return {};
+  const double span = std::floor(portable_log(slots.ms.back() - slots.ms.front()) / kAlikeSpans);
+  const auto [found, is_new] = known_.try_emplace({mode, slots.size(), slowed->doppler_hz, span});
+  if (is_new) found->second = work_out(slots, mode, *slowed);
+  return found->second;
+}
+
+double EchoExcess::of(const UsedSlots& slots, std::span<const PlacedLayer> layers) {
+  double sum = 0;
+  for (const PlacedLayer& layer : layers) {
+    if (!has_line_of_sight() || layer.allocation.source_packets == 0) continue;
+    const std::span<const double> excess = by_count(slots.only(layer.slots), layer.allocation.mode);
+    if (excess.empty()) continue;
+    const std::vector<double> failures = failures_by_packets(layer, 0);
+    for (std::size_t heard = 0; heard < layer.slots.size(); ++heard)
+      sum += excess[heard] * (failures[heard] - failures[heard + 1]);
+  }
+  return std::min(sum, 1.0);
+}
+
+std::vector<double> EchoExcess::work_out(const UsedSlots& slots, std::uint8_t mode,
+                                         const Fading& slowed) const {
+  PhoneChannel channel(worst_, mode);
+  RadioLink link = worst_.loss->radio.value_or(RadioLink());
+  const auto counts_under = [&](const Fading& fading) {
+    link.propagation = std::make_shared<const Propagation>(fading, SlowDrift());
+    channel.radio.emplace(link, 1, mode);
+    return exact_counts(channel, slots, true);
+  };
+  std::vector<double> excess(slots.size());
+  for (const auto& [sinr_db, weight] : levels_) {
+    link.seats = std::make_shared<const SeatMap>(SeatMap{.sinr_db = {sinr_db}});
+    const std::vector<double> own = counts_under(fading_);
+    const std::vector<double> slower = counts_under(slowed);
+    // A slower chain has fewer fades, and gets no credit for that.
+    double more = 0;
+    for (std::size_t heard = 0; heard < excess.size(); ++heard) {
+      more += slower[heard] - own[heard];
+      excess[heard] += weight * std::max(more, 0.0);
+    }
+  }
+  return excess;
+}
+
+}  // namespace layercast::inline planner
