@@ -11,22 +11,28 @@ constexpr Duration kPauseAfterRefusal = std::chrono::milliseconds(20);
 
 LedgerQuorum::LedgerQuorum(const Layout& layout, const Keys& keys) : network_(loop_, keys) {
   for (const Node& node : layout.with_role(RoleKind::kStore)) {
-    Member& member = members_.at(node.index);
-    member.link = network_.dial(
-        node, kLedgerService,
-        {.opened =
-             [this, &member] {
-               member.link->retransmit_eagerly();
-               ask(member);
-             },
-         .received = [this, &member](std::string_view message) { hear(member, message); }});
+    dial(members_.at(node.index), node.latest());
   }
+}
+
+void LedgerQuorum::dial(Member& member, const Node& node) {
+  member.node = node;
+  member.link = network_.dial(
+      node, kLedgerService,
+      {.opened =
+           [this, &member] {
+             member.link->retransmit_eagerly();
+             ask(member);
+           },
+       .received = [this, &member](std::string_view message) { hear(member, message); }});
 }
 
 bool LedgerQuorum::confirm(const Records& records, Duration limit) {
   request_ = {.number = request_.number + 1};
   for (const auto& [key, value] : records) request_.records[key] = digest_of(value);
   for (Member& member : members_) {
+    // A link's time stands still between calls, so it would wait long at the old address.
+    if (const Node latest = member.node.latest(); latest != member.node) dial(member, latest);
     member.synced = false;
     member.retry.reset();
     ask(member);

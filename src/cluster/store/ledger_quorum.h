@@ -19,11 +19,13 @@ class LedgerQuorum {
 
  private:
   struct Member {
+    Node node;  // As of the last dial().
     std::unique_ptr<Link> link;
     bool synced = false;
     Subscription retry;
   };
 
+  void dial(Member& member, const Node& node);
   void ask(Member& member) const;
   void hear(Member& member, std::string_view message);
 
