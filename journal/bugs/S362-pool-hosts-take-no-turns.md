@@ -19,7 +19,7 @@ The registry's addresses would also count hosts that are pinned to other cores, 
 
 ## Cost
 
-Hosts in containers with networks of their own still count as separate machines.
+Hosts in containers with networks of their own still counted as separate machines. So [S480](S480-containers-take-no-turns.md) replaced this with the dealer's count.
 
 ## Test
 

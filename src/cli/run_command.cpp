@@ -217,6 +217,7 @@ class RunCommand : public Command {
     settings.id = random_id();
     settings.deal = dealing.deal;
     settings.left_out = dealing.left_out;
+    settings.sharing = dealing.sharing;
     settings.receivers_per_host = std::min(receivers_per_host, settings.assignment().most_seats());
     return settings;
   }

@@ -21,7 +21,6 @@
 #include "cluster/host/sealing.h"
 #include "core/base/error.h"
 #include "os/fatal_signals.h"
-#include "os/neighbours.h"
 #include "results/evidence/lost_hosts.h"
 
 namespace layercast::inline host {
@@ -125,7 +124,7 @@ class Host final : public Role {
     if (only_relays_) return watch_.rest();
     try {
       run_.emplace(context_.loop, context_.metrics, settings, host, watch_, handlers(scenario),
-                   hosts_here());
+                   hosts_here(settings));
     } catch (const MachineFailure& error) {
       set_up_failure_ = error.what();
       if (set_up_failure_ != earlier_failure) spdlog::error("{}", with_limit(set_up_failure_));
@@ -134,13 +133,14 @@ class Host final : public Role {
     }
   }
 
-  // On this machine. Those that are listed at its address count even before they start.
-  std::uint32_t hosts_here() const {
+  // On this machine. A run on one machine has no dealer, but lists its hosts at one address.
+  std::uint32_t hosts_here(const RunSettings& settings) const {
     const Node& self = context_.self;
     const std::uint32_t listed = std::ranges::count_if(context_.layout.nodes, [&](const Node& one) {
       return one.role == RoleKind::kHost && !one.address.empty() && one.address == self.address;
     });
-    const std::uint32_t hosts = std::max({1U, listed, neighbours_.count()});
+    const std::uint32_t found = settings.sharing.empty() ? 1 : settings.sharing[self.index];
+    const std::uint32_t hosts = std::max(listed, found);
     if (hosts > 1) spdlog::info("{} hosts take turns on these cores", hosts);
     return hosts;
   }
@@ -308,7 +308,6 @@ class Host final : public Role {
   }
 
   const NodeContext context_;
-  const Neighbours neighbours_{context_.layout.cluster_id};
   RunId run_id_ = 0;
   bool only_relays_ = false;
   bool is_leaving_ = false;

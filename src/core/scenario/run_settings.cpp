@@ -319,6 +319,14 @@ void read_deal(const Setting& document, RunSettings& settings) {
   settings.deal = std::make_shared<const Deal>(std::move(cards));
 }
 
+std::vector<std::uint32_t> read_sharing(const Setting& list, std::uint32_t hosts) {
+  std::vector<std::uint32_t> sharing;
+  if (!list) return sharing;
+  for (const Setting& count : list.list(hosts)) sharing.push_back(count.whole(1, hosts));
+  if (sharing.size() != hosts) list.refuse("lacks some of the run's hosts");
+  return sharing;
+}
+
 RunSettings read_settings(const Setting& document) {
   const std::uint32_t format = document["format"].whole(1, std::numeric_limits<unsigned>::max());
   refuse_newer_format("the run's settings", format, kFormat);
@@ -331,6 +339,7 @@ RunSettings read_settings(const Setting& document) {
                        .receivers_per_host = document["receivers_per_host"].whole(1, kMaxPhones),
                        .planner_hint = document["planner_hint"].text()};
   read_deal(document, settings);
+  settings.sharing = read_sharing(document["sharing"], settings.hosts);
   settings.blank = document["blank"] && document["blank"].flag();
   settings.keeps_unjudged_groups =
       !document["keeps_unjudged_groups"] || document["keeps_unjudged_groups"].flag();
@@ -371,6 +380,7 @@ std::string serialize(const RunSettings& settings) {
       {"planner_hint", settings.planner_hint}};
   if (settings.deal) document["cards"] = settings.deal->cards();
   if (!settings.left_out.empty()) document["left_out"] = settings.left_out;
+  if (!settings.sharing.empty()) document["sharing"] = settings.sharing;
   if (settings.blank) document["blank"] = true;
   // A file's name need not be UTF-8.
   return document.dump(-1, ' ', false, Json::error_handler_t::replace);

@@ -32,6 +32,8 @@ struct RunSettings {
   std::shared_ptr<const Deal> deal;  // As in PhoneAssignment.
   // The hosts that were away at the start, in order. The deal gives them no phones.
   std::vector<std::uint32_t> left_out;
+  // For each host, how many share its cores, with itself. Empty if none do.
+  std::vector<std::uint32_t> sharing;
   // It is begun only to take the air from the run before, and is never aired or fetched.
   bool blank = false;
 

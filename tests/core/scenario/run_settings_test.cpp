@@ -128,6 +128,17 @@ TEST(RunSettings, KeepTheirDealUnlessItCannotBeOne) {
   }
 }
 
+TEST(RunSettings, SayForEveryHostHowManyShareItsCores) {
+  RunSettings settings = elaborate_settings();
+  settings.hosts = 4;
+  settings.sharing = {3, 1, 3, 3};
+  const std::string text = serialize(settings);
+  EXPECT_EQ(parse_run_settings(text).sharing, settings.sharing);
+  for (const char* sharing : {"[3,1,3]", "[3,0,3,3]", "[3,5,3,3]"}) {
+    EXPECT_THROW(parse_run_settings(changed(text, "[3,1,3,3]", sharing)), BadInput) << sharing;
+  }
+}
+
 TEST(RunSettings, NameTheVideoFilesWithoutOpeningThem) {
   RunSettings settings = elaborate_settings();
   settings.scenario.video = {.sizes = {{1, 2, 3, 4}, {5, 0, 7, 8}},

@@ -55,6 +55,14 @@ std::vector<HostMachine> without_luck(std::span<const HostMachine> timed) {
   return machines;
 }
 
+std::vector<std::uint32_t> sharing_of(std::uint32_t hosts, std::span<const HostMachine> machines) {
+  std::vector<std::uint32_t> sharing(hosts, 1);
+  for (const HostMachine& machine : machines) {
+    for (const std::uint32_t host : machine.hosts) sharing[host] = machine.hosts.size();
+  }
+  return sharing;
+}
+
 std::string limit_of(const Scenario& scenario, std::span<const HostMachine> machines, double fit) {
   if (fit == 0) return "the deadline leaves a phone too little time to decode on any host";
   double cores = 0;
@@ -87,6 +95,7 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
     if (cards[host] == 0) dealing.left_out.push_back(host);
   }
   const std::uint32_t taking_part = hosts - dealing.left_out.size();
+  if (machines.size() < taking_part) dealing.sharing = sharing_of(hosts, machines);
 
   const TreePlaces places(hosts, dealing.left_out);
   const std::vector<std::uint32_t> streams = streams_to_allow_for(taking_part);

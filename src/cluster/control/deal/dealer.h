@@ -21,9 +21,10 @@ struct HostMachine {
 };
 
 struct Dealing {
-  // Both as in RunSettings.
+  // These three as in RunSettings.
   std::shared_ptr<const Deal> deal;
   std::vector<std::uint32_t> left_out;
+  std::vector<std::uint32_t> sharing;
   // If that is fewer than the crowd, `limit` says why.
   std::uint32_t phones_that_fit = 0;
   std::string limit;

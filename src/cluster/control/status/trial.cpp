@@ -54,6 +54,7 @@ std::uint32_t start_receivers(RunSettings settings, std::uint32_t seats, std::ui
   settings.hosts = std::uint64_t{settings.scenario.phones()} * wanted / seats / count;
   settings.deal.reset();
   settings.left_out.clear();
+  settings.sharing.clear();
   settings.receivers_per_host = count;
   ReceiverPool pool(settings, 0);
   const Instant limit = BootClock::now() + kTimeToStartReceivers;

@@ -73,6 +73,16 @@ TEST_F(Dealer, DealsAnyCrowdEvenlyToHostsThatShareTheirCores) {
   EXPECT_LT(dealing.phones_that_fit, 4 * 20'000);
 }
 
+TEST_F(Dealer, TellsEachHostHowManyShareItsCores) {
+  add_machines(2, 1, 20'000);
+  deal(100);
+  EXPECT_THAT(dealing.sharing, testing::IsEmpty());
+  add_machines(1, 4, 20'000, 4);
+  leave_out(std::array{3U}, machines);
+  deal(100);
+  EXPECT_THAT(dealing.sharing, testing::ElementsAre(1, 1, 3, 1, 3, 3));
+}
+
 TEST_F(Dealer, SparesRelaysAndTheHostBesideATower) {
   add_machines(100, 1, 20'000);
   machines[90].towers = 1;
