@@ -41,7 +41,7 @@ machines that really vanish. Fewer machines would not show what 991 links cost a
 Kestrel Arena runs at its smallest budget, on a pool of 991 hosts of one core, in three zones. Each phone is a process.
 One zone is cut off for about a minute, with a tower, a store member and a collector. Later 99 hosts are destroyed, one of the first tier among them.
 
-The run has 900 segments. The plan leaves half of the 1% for faults, which is 4.5 segments of the whole crowd.
+The run has 600 segments, which is what its machines may cost. The plan leaves half of the 1% for faults, which is 3 segments of the whole crowd.
 The lost hosts should leave 0.8 in doubt. The rest is for the cut, which last took 15 s to reach all machines.
 
 The large cluster can be had once. So a pilot of 45 such hosts comes first, with the same faults: does a rented core keep 41 receivers
