@@ -41,6 +41,8 @@ four. We feared that covers in 16 dimensions would take minutes, and they do not
 
 Six plans without the new keys, among them `--compare`, renditions, LTE and the full match, gave the same JSON before and after, byte for
 byte. They took 22.7 s of CPU before and 21.9 s after, in one run each on a busy machine.
+Against be1d9364, 17 plans and 5 exports were again equal byte for byte. Times were too noisy to compare, so callgrind counted the
+instructions for planning 1,000 segments of the full match: 73.8 billion before, and 73.4 after.
 
 ## Moves
 

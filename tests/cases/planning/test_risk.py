@@ -3,7 +3,7 @@
 import math
 import random
 
-from cases.harness.case import CONTROL, conclude, need, write
+from cases.harness.case import CONTROL, KESTREL, conclude, need, write
 from cases.harness.claims import at_least, judge, layercast, risk_is_honest, write_trace
 from cases.marks import case
 
@@ -237,3 +237,16 @@ burst_packets = 1
 """,
     )
     judge(lambda: risk_is_honest(shared, 120), lambda: risk_is_honest(alternating, 40))
+
+
+@case("S410")
+def test_spare_slots_lower_the_risk_of_a_tiny_group():
+    """Where sizes vary too, and a single miss or two would break the promise."""
+    tiny = ["--phones=80", "segments=30", "budget=2000", f"video.variation={0 if CONTROL else 0.3}"]
+    plan = layercast("plan", KESTREL, *tiny)
+    fixed = layercast("plan", KESTREL, *tiny, "coding.packets=[480,450,400,670]")
+    need(fixed["risk"] < 0.005, "the budget does not allow a low risk")
+    conclude(
+        plan["risk"] < 2 * fixed["risk"],
+        f"the plan's risk is {plan['risk']:.2g}, and that of a fixed split {fixed['risk']:.2g}",
+    )
