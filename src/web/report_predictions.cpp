@@ -10,6 +10,7 @@
 #include "core/planner/report/peaks.h"
 #include "core/planner/report/seat_layers.h"
 #include "core/planner/run/decision.h"
+#include "core/planner/run/planner_memory.h"
 #include "core/scenario/source.h"
 #include "results/export/cost_json.h"
 #include "results/export/json.h"
@@ -104,7 +105,14 @@ std::optional<RunPredictions> predict_run(const RunSettings& settings) {
                                  {"most_video_headroom", kMostVideoHeadroom},
                                  {"seat_shares", seat_shares(planner)}}};
   found.peaks.update(carrier_json(scenario, peaks.min_budget));
-  if (size_classes(scenario).size() == 1) return found;
+  if (size_classes(scenario).size() == 1) {
+    // The plan that the page shows may be an event's.
+    if (!planner.event_plans().empty()) {
+      found.groups = predictions_json(
+          scenario, {.allocation = planner.memory().allocation(layer_sizes(scenario, 0))});
+    }
+    return found;
+  }
   if (std::ranges::max(peaks.needs) > 0) found.peaks["needs"] = needs_json(peaks.needs);
   for (const Headroom& room : headroom(planner))
     found.groups.push_back(

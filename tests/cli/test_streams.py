@@ -75,3 +75,9 @@ def test_every_rival_and_the_ladder_carry_all_streams(layercast: Program, tmp_pa
     rates = layercast.json("ladder", scenario)["layer_kbps"]
     assert rates[:2] == pytest.approx(rates[2:], rel=0.01)
     assert 0.7 < (rates[1] + rates[3]) / 240 < 0.9
+
+
+def test_a_note_tells_of_each_table_that_repeats(layercast: Program, tmp_path: Path) -> None:
+    scenario = two_cameras(tmp_path)
+    (tmp_path / "goal.csv").write_text("layer1,layer2\n" + "1000,3000\n" * 3)
+    assert "the 3 rows of sizes repeat" in layercast("plan", scenario, "--segments=10").stderr

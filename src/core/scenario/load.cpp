@@ -78,8 +78,7 @@ void note_bitrates(const Setting& document, const Scenario& scenario,
   }
 }
 
-void add_notes(const Scenario& scenario, std::vector<std::string>& notes) {
-  const std::size_t rows = scenario.video.sizes.size();
+void note_rows(const Scenario& scenario, std::size_t rows, std::vector<std::string>& notes) {
   if (rows > 1 && rows < scenario.segments) {
     notes.push_back(
         fmt::format("the run has {} segments, so the {} rows of sizes repeat from the top.",
@@ -90,6 +89,9 @@ void add_notes(const Scenario& scenario, std::vector<std::string>& notes) {
         fmt::format("the run has {}, so only that many of the {} rows of sizes are planned.",
                     counted(scenario.segments, "segment"), rows));
   }
+}
+
+void add_notes(const Scenario& scenario, std::vector<std::string>& notes) {
   note_traces(scenario, notes);
   const double end_s = to_seconds(scenario.deadline_of(scenario.segments - 1));
   const auto note_late = [&](const auto& items, std::string_view noun) {
@@ -185,8 +187,10 @@ LoadedScenario load_scenario(const ScenarioRequest& request) {
       throw BadInput(from.locate(error));
     }
   };
-  read(document, [&](const Setting& root, Attachments& attachments) {
+  std::set<std::size_t> video_lengths;
+  read(document, [&](const Setting& root, FileAttachments& attachments) {
     scenario = read_scenario(root, attachments);
+    video_lengths = attachments.video_lengths();
   });
   if (request.freeze) {
     read(as_written, [&](const Setting& root, Attachments& attachments) {
@@ -199,6 +203,7 @@ LoadedScenario load_scenario(const ScenarioRequest& request) {
   scenario.seed = request.seed.value_or(scenario.seed);
   if (request.assume_independent) assume_independent(scenario);
   scenario.best_effort = request.best_effort;
+  for (const std::size_t rows : video_lengths) note_rows(scenario, rows, loaded.notes);
   add_notes(scenario, loaded.notes);
   // A file may be read for several groups, and again to freeze it.
   std::set<std::string> said;

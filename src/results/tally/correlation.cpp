@@ -5,6 +5,7 @@
 
 #include "core/base/portable_math.h"
 #include "core/channel/two_state_chain.h"
+#include "core/scenario/moves.h"
 #include "results/tally/event_costs.h"
 
 namespace layercast::inline results {
@@ -73,13 +74,16 @@ Correlation correlation_of(const Scenario& scenario, std::size_t index) {
   const bool few = phones < kManyPhones && kFadesPerBatch * own_ms > scenario.segment_ms;
   const double fade_ms = few ? std::max(shared_ms, own_ms) : shared_ms;
   Correlation correlation{.within_phones = true, .batches_hold_own_fades = few};
+  const auto segments =
+      static_cast<std::uint32_t>(std::lround(effective_segments(scenario, group)));
+  correlation.effective_share = 1.0 * segments / scenario.segments;
   correlation.unseen_segments =
       kLengthBias * std::max(shared_ms, unseen_own_ms / phones) / scenario.segment_ms;
   if (fade_ms == 0) return correlation;
 
   const double wanted =
       (kFadesPerBatch * fade_ms + kSpreadsPerBatch * scenario.spread().ms) / scenario.segment_ms;
-  const double longest = std::max(scenario.segments / kFewestBatches, 1U);
+  const double longest = std::max(segments / kFewestBatches, 1U);
   correlation.batch_segments = static_cast<std::uint32_t>(std::min(std::ceil(wanted), longest));
   return correlation;
 }

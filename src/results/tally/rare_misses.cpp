@@ -13,6 +13,7 @@
 #include "core/planner/evaluation/trace_cover.h"
 #include "core/planner/probability/bad_draw.h"
 #include "core/scenario/cap.h"
+#include "core/scenario/moves.h"
 #include "results/tally/event_costs.h"
 #include "results/tally/trace_variance.h"
 
@@ -55,9 +56,9 @@ double chance_both_fail(const Group& group, const Broadcast& broadcast) {
 }
 
 // That chance, times the other phones that each is paired with.
-double coefficient_variance(const Group& group, const Broadcast& broadcast) {
+double coefficient_variance(const Group& group, double phones, const Broadcast& broadcast) {
   const double both_fail = std::min(chance_both_fail(group, broadcast), 1.0);
-  return both_fail * (1 - both_fail) * std::max(group.phones * group.coverage - 1, 0.0);
+  return both_fail * (1 - both_fail) * std::max(phones * group.coverage - 1, 0.0);
 }
 
 Reach reach_of(const Scenario& scenario, const Group& group, const Broadcast& broadcast) {
@@ -215,11 +216,14 @@ void RareMisses::add(const Plan& plan) {
     const Group& group = scenario_.groups[index];
     const Broadcast& broadcast = streams[group.stream];
     Found& found = found_[index];
+    // In the segment of the mean outcome.
+    const double phones = std::round(mean_phones(scenario_, group) * scenario_.segments /
+                                     effective_segments(scenario_, group));
     // The replay of a trace has the differences between its spots too.
-    found.variances += coefficient_variance(group, broadcast) +
+    found.variances += coefficient_variance(group, phones, broadcast) +
                        std::max(trace_variance(scenario_, group, plan, sampler),
                                 seat_variance(scenario_, group, broadcast)) +
-                       size_variance(scenario_, group, plan) * group.phones * group.coverage;
+                       size_variance(scenario_, group, plan) * phones * group.coverage;
     found.peak = std::min(found.peak, cost_of_peak(scenario_, group, plan));
     if (broadcast.slots.size() == 0) continue;
     for (const EventChannel& channel : events_[index]) {

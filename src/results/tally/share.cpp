@@ -135,13 +135,15 @@ ShareInterval ShareSample::interval_of_closed(Unmet unmet) const {
     return std::pow(student_t(std::max<std::uint64_t>(degrees, 1)), 2);
   };
   const double from_phones = in_phones > 0 ? in_phones / (in_time + in_phones) : 0;
-  const double scale = std::lerp(t_squared(degrees_in_time_),
+  const auto degrees = static_cast<std::uint64_t>(correlation_.effective_share *
+                                                  static_cast<double>(degrees_in_time_));
+  const double scale = std::lerp(t_squared(degrees),
                                  from_phones > 0 ? t_squared(phones_.count - 1) : 0, from_phones);
   const double weight = scale * design_effect / outcomes;
 
   ShareInterval interval = wilson(p, weight);
   if (correlation_.within_phones) interval.high = upper_limit_for_few_misses(p, weight);
-  const auto segments = static_cast<double>(segments_.count);
+  const double segments = correlation_.effective_share * static_cast<double>(segments_.count);
   const double unshown = kZ * std::sqrt(unmet.scatter) / segments;
   if (unshown > 0) {
     interval.low = std::max(p - std::hypot(p - interval.low, unshown), 0.0);

@@ -25,6 +25,8 @@ struct Correlation {
   bool batches_hold_own_fades = false;
   // What one fade may cost that the run happened not to meet, in segments of the whole group.
   double unseen_segments = 0;
+  // Where moves put most outcomes in a few segments: the share of the run that is as good a sample.
+  double effective_share = 1;
 };
 
 // What misses that come rarely and many at once may cost, whether or not the run met any.

@@ -6,6 +6,7 @@
 #include <array>
 #include <set>
 
+#include "core/scenario/moves.h"
 #include "results/verdict/omissions.h"
 #include "results/verdict/ruling.h"
 #include "results/verdict/words.h"
@@ -77,12 +78,16 @@ class Evidence {
       fullest = plan;
     }
 
-    if (plan.predicted.size() != run_.settings().scenario.groups.size()) return;
+    const Scenario& scenario = run_.settings().scenario;
+    if (plan.predicted.size() != scenario.groups.size()) return;
     std::vector<double>& mean = verdict_.predicted;
     mean.resize(plan.predicted.size());
-    ++predictions_;
+    predicted_outcomes_.resize(mean.size());
     for (std::size_t group = 0; group < mean.size(); ++group) {
-      mean[group] += (plan.predicted[group] - mean[group]) / predictions_;
+      const double phones =
+          phone_segments(scenario, scenario.groups[group], Range::only(plan.segment));
+      const double all = predicted_outcomes_[group] += phones;
+      mean[group] += (plan.predicted[group] - mean[group]) * (all > 0 ? phones / all : 1);
     }
   }
 
@@ -90,7 +95,7 @@ class Evidence {
   std::set<std::uint32_t> written_off_;
   Verdict& verdict_;
   std::vector<RangeSet> shed_;
-  std::uint32_t predictions_ = 0;
+  std::vector<double> predicted_outcomes_;
 };
 
 }  // namespace

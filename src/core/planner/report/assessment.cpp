@@ -55,14 +55,16 @@ Assessment assess_plan(const Planner& planner, const Progress& progress) {
       threads_for(assessment.used_slots),
       [&] {
         const CertifiedRun known = found.certified.value_or(CertifiedRun());
-        const bool is_made = known.prediction && &run.policy().problem() == &memory.problem();
-        prediction = is_made ? *known.prediction : predict(scenario, run, known.findings);
+        const bool is_made = known.prediction && !memory.attendance() &&
+                             &run.policy().problem() == &memory.problem();
+        prediction = is_made ? *known.prediction
+                             : predict(scenario, run, known.findings, memory.attendance());
       },
       [&] { assessment.min_budget_kbps = min_budget_kbps(memory); },
       [&] {
         assessment.limiting = view_of(planner, neediest_under(found.budgets.peak().policy).segment);
         if (planner.scenario().assumption != Assumption::kNone)
-          assessment.with_bursts = predict(planner.scenario(), run);
+          assessment.with_bursts = predict(planner.scenario(), run, {}, memory.attendance());
       });
   assessment.risk = prediction.risk;
   assessment.groups = std::move(prediction.groups);

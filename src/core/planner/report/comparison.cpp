@@ -11,6 +11,7 @@
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/run/prices.h"
+#include "core/scenario/moves.h"
 #include "core/scenario/source.h"
 
 namespace layercast::inline planner {
@@ -177,8 +178,8 @@ Comparison unicast(const Contest& contest) {
   Comparison row{.name = "unicast"};
   for (const Group& group : scenario.groups) {
     if (group.target_layer == 0) continue;
-    row.mean_kbps +=
-        served * kbps[group.target_layer - 1] * group.coverage * group.phones / scenario.phones();
+    row.mean_kbps += served * kbps[scenario.target_in_plan(group) - 1] * group.coverage *
+                     mean_phones(scenario, group) / scenario.phones();
     row.worst_success = served < 1 ? 0.0 : 1.0;
   }
   const double slots = unicast_slots(scenario);
@@ -270,7 +271,8 @@ Comparison other_encoding(const Contest& contest) {
 }
 
 Comparison planned(const std::string& name, const Planner& planner) {
-  const Prediction truth = predict(planner.scenario(), planner.memory().run());
+  const Prediction truth =
+      predict(planner.scenario(), planner.memory().run(), {}, planner.memory().attendance());
   return {name, planner.memory().search().min_slots(), truth.mean_kbps,
           least_success(planner.scenario(), truth.groups)};
 }
@@ -294,13 +296,18 @@ std::vector<Comparison> compare(const Planner& planner, const Assessment& assess
   constexpr std::string_view kTask = "comparing";
   constexpr std::array kRivals{one_stream, equal_overhead, other_encoding, independent_loss,
                                no_spread,  block_fec,      unicast};
+  // No rival is planned for events, so no row is held to the bearers that they chose.
+  if (!planner.event_plans().empty()) {
+    Scenario calm = planner.given();
+    calm.events.clear();
+    const Planner without_events(calm);
+    return compare(without_events, assess(without_events), progress);
+  }
   const Contest contest(planner);
   const std::optional<Prediction>& truth = assessment.with_bursts;
   std::vector<Comparison> rows(1 + kRivals.size());
   rows.front() = {"layered", assessment.min_budget, truth ? truth->mean_kbps : assessment.mean_kbps,
                   least_success(contest.scenario, truth ? truth->groups : assessment.groups)};
-  // No rival is planned for events.
-  if (!planner.event_plans().empty()) rows.front() = planned("layered", planner);
   if (contest.given.video.cap) rows.front().min_budget = planner.memory().min_slots();
   if (contest.scenario.video.has_only_renditions()) rows.front().name = "renditions";
   progress(kTask, 0, 1);

@@ -1,6 +1,7 @@
 #include "core/planner/report/prediction.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "core/base/parallel.h"
 #include "core/planner/evaluation/crowd.h"
@@ -11,6 +12,22 @@
 
 namespace layercast::inline planner {
 namespace {
+
+// The run's classes with their shares of the group's outcomes. None if that tells nothing.
+std::vector<SizeClass> classes_met_by(const PlannedRun& run, std::size_t group,
+                                      const Attendance& attendance) {
+  if (!attendance || run.is_steady()) return {};
+  std::vector<SizeClass> classes(run.classes().begin(), run.classes().end());
+  double all = 0;
+  for (std::size_t index = 0; const std::vector<std::uint32_t>& segments : segments_by_class(run)) {
+    double outcomes = 0;
+    for (const std::uint32_t segment : segments) outcomes += attendance(group, segment);
+    all += classes[index++].share = outcomes;
+  }
+  if (all == 0) return {};
+  for (SizeClass& each : classes) each.share /= all;
+  return classes;
+}
 
 // Means over a group's phones: by recursion where all segments are alike, and else by a sample.
 class Means {
@@ -23,6 +40,17 @@ class Means {
     } else {
       picks_ = run.placed_picks(picks_for_each_group(scenario, run, kPicks));
     }
+  }
+
+  const PlannedRun& run() const { return run_; }
+
+  // Each segment then counts by the phones that moves leave in the group.
+  void as_met_by(std::size_t group, const Attendance& attendance,
+                 const std::function<void(const Means&)>& use) const {
+    const std::vector<SizeClass> classes = classes_met_by(run_, group, attendance);
+    if (classes.empty()) return use(*this);
+    const PlannedRun weighed = run_.weighed_by(classes);
+    use(Means(scenario_, weighed));
   }
 
   // Up to layer `top`, over the phones up to that placement. It leaves the worst phone's figures.
@@ -86,16 +114,17 @@ std::optional<double> least_success(const Scenario& scenario,
   return std::ranges::min(groups, {}, &GroupPrediction::worst_success).worst_success;
 }
 
-std::vector<double> successes_when_sent(const Scenario& scenario, const PlannedRun& run) {
+std::vector<double> successes_when_sent(const Scenario& scenario, const PlannedRun& run,
+                                        const Attendance& attendance) {
   const Means means(scenario, run);
   std::vector<double> successes(scenario.groups.size());
   in_parallel(successes.size(), threads_for(run.block().size()), [&](std::size_t index) {
     const Group& group = scenario.groups[index];
-    const double success = means.of(group, group.coverage, group.target_layer).mean_success;
-    successes[index] =
-        run.is_steady()
-            ? success
-            : 1 - failure_when_sent(success, run.shed_share(scenario.target_in_plan(group)));
+    means.as_met_by(index, attendance, [&](const Means& met) {
+      const double success = met.of(group, group.coverage, group.target_layer).mean_success;
+      const double shed = met.run().shed_share(scenario.target_in_plan(group));
+      successes[index] = run.is_steady() ? success : 1 - failure_when_sent(success, shed);
+    });
   });
   return successes;
 }
@@ -128,22 +157,29 @@ std::vector<GroupPrediction> predict_worst_phones(const Scenario& scenario, cons
 }
 
 Prediction predict(const Scenario& scenario, const PlannedRun& run,
-                   std::span<const Finding> findings) {
+                   std::span<const Finding> findings, const Attendance& attendance) {
   Prediction prediction{predict_worst_phones(scenario, run, findings)};
   const Means means(scenario, run);
   in_parallel(scenario.groups.size(), threads_for(run.block().size()), [&](std::size_t index) {
     const Group& group = scenario.groups[index];
     GroupPrediction& its = prediction.groups[index];
     const std::uint32_t top = scenario.ladder_of(group).layers();
-    const GroupPrediction all = means.of(group, 1, top);
-    const GroupPrediction judged = group.coverage < 1 ? means.of(group, group.coverage, top) : all;
-    its.mean_kbps = all.mean_kbps;
-    its.judged_kbps = judged.mean_kbps;
-    its.kbps_certainty = std::max(all.kbps_certainty, judged.kbps_certainty);
-    if (group.target_layer == 0) return;
-    its.mean_success = std::max(judged.mean_success, its.worst_success);
-    its.mean_certainty = judged.mean_certainty;
-    add_risk(scenario, run, group, its);
+    means.as_met_by(index, attendance, [&](const Means& met) {
+      const GroupPrediction all = met.of(group, 1, top);
+      const GroupPrediction judged = group.coverage < 1 ? met.of(group, group.coverage, top) : all;
+      its.mean_kbps = all.mean_kbps;
+      its.judged_kbps = judged.mean_kbps;
+      its.kbps_certainty = std::max(all.kbps_certainty, judged.kbps_certainty);
+      if (group.target_layer == 0) return;
+      // A visitor may meet only the peaks.
+      if (attendance && !run.is_steady() && judged.mean_success < its.worst_success) {
+        its.worst_success = judged.mean_success;
+        its.worst_certainty = judged.mean_certainty;
+      }
+      its.mean_success = std::max(judged.mean_success, its.worst_success);
+      its.mean_certainty = judged.mean_certainty;
+      add_risk(scenario, met.run(), group, its);
+    });
   });
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     prediction.mean_kbps += prediction.groups[index].mean_kbps *

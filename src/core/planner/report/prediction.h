@@ -14,7 +14,8 @@ namespace layercast::inline planner {
 double failure_when_sent(double success, double shed);
 
 // For each group, the share of its judged phones that reach the target where it is sent.
-std::vector<double> successes_when_sent(const Scenario& scenario, const PlannedRun& run);
+std::vector<double> successes_when_sent(const Scenario& scenario, const PlannedRun& run,
+                                        const Attendance& attendance = {});
 
 struct GroupPrediction {
   // Of the target layer, among the judged phones.
@@ -47,7 +48,7 @@ struct Prediction {
 
 // `findings` are those of the run's certificate, if it has one for these channels.
 Prediction predict(const Scenario& scenario, const PlannedRun& run,
-                   std::span<const Finding> findings = {});
+                   std::span<const Finding> findings = {}, const Attendance& attendance = {});
 
 // With only the worst phones' figures, which are bounded at least as far as `plan_for` needs.
 std::vector<GroupPrediction> predict_worst_phones(const Scenario& scenario, const PlannedRun& run,

@@ -249,7 +249,8 @@ class Adviser {
     const std::optional<CertifiedRun>& certified = planner.memory().search().certified;
     if (!certified) return std::nullopt;
     const PlannedRun& run = planner.memory().run();
-    const Prediction calm = predict(planner.memory().assumed(), run, certified->findings);
+    const Prediction calm = predict(planner.memory().assumed(), run, certified->findings,
+                                    planner.memory().attendance());
     AdvisedRun advice{scenario,
                       calm.risk,
                       planner.scenario().spread().ms,

@@ -4,18 +4,22 @@
 #include <cmath>
 #include <functional>
 #include <limits>
+#include <map>
 #include <numeric>
 #include <utility>
 #include <vector>
 
 #include "core/planner/problem.h"
+#include "core/scenario/moves.h"
+#include "core/scenario/source.h"
 
 namespace layercast::inline planner {
 namespace {
 
-// One of the phones that stand for all that are judged.
+// One of the phones that stand for all of a group that are judged.
 struct UnicastLink {
-  double phones = 0;
+  std::size_t group = 0;
+  double share = 0;
   std::uint32_t target_layer = 0;
   Ladder ladder;
   // The share of packets that arrive whole, in each mode.
@@ -31,12 +35,13 @@ std::vector<WeightedPhone> typical_phones(const Group& group) {
   return phones;
 }
 
-void add_links(const Scenario& scenario, const Group& group, std::vector<UnicastLink>& links) {
+void add_links(const Scenario& scenario, std::size_t index, std::vector<UnicastLink>& links) {
+  const Group& group = scenario.groups[index];
   std::vector<LossModel> channels;
   while (channels.size() < std::max<std::size_t>(scenario.modes.size(), 1))
     channels.push_back(in_mode(group.loss, channels.size()));
   for (const WeightedPhone& each : typical_phones(group)) {
-    UnicastLink link{each.weight * group.coverage * group.phones, group.target_layer,
+    UnicastLink link{index, each.weight * group.coverage, group.target_layer,
                      scenario.ladder_of(group)};
     for (const LossModel& loss : channels)
       link.arrivals.push_back((1 - mean_loss(loss, each.phone.placement)) * (1 - loss.corrupt));
@@ -54,7 +59,7 @@ double slots_on(const UnicastLink& link, const Scenario& scenario, const LayerSi
     const double packets = std::ceil(bytes / scenario.packet_bytes_in(mode));
     if (link.arrivals[mode] > 0) slots = std::min(slots, packets / link.arrivals[mode]);
   }
-  return link.phones * slots;
+  return link.share * slots;
 }
 
 }  // namespace
@@ -62,22 +67,29 @@ double slots_on(const UnicastLink& link, const Scenario& scenario, const LayerSi
 double unicast_slots(const Scenario& scenario) {
   constexpr double kRounding = 1e-9;
   std::vector<UnicastLink> links;
-  for (const Group& group : scenario.groups) {
-    if (group.target_layer > 0) add_links(scenario, group, links);
+  const std::vector<Group>& groups = scenario.groups;
+  for (std::size_t group = 0; group < groups.size(); ++group) {
+    if (groups[group].target_layer > 0) add_links(scenario, group, links);
   }
-  std::vector<std::pair<double, double>> needs;
-  for (const SizeClass& each : size_classes(scenario)) {
-    double slots = 0;
-    for (const UnicastLink& link : links) slots += slots_on(link, scenario, each.sizes);
-    needs.emplace_back(slots, each.share);
+  // For one phone of each group.
+  std::map<LayerSizes, std::vector<double>> slots_by_sizes;
+  std::vector<double> needs(scenario.segments);
+  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
+    const auto [known, is_new] =
+        slots_by_sizes.try_emplace(layer_sizes(scenario, segment), groups.size());
+    auto& [sizes, slots] = *known;
+    if (is_new) {
+      for (const UnicastLink& link : links) slots[link.group] += slots_on(link, scenario, sizes);
+    }
+    for (std::size_t group = 0; group < groups.size(); ++group) {
+      const double phones = phone_segments(scenario, groups[group], Range::only(segment));
+      if (phones > kRounding) needs[segment] += phones * slots[group];
+    }
   }
   std::ranges::sort(needs, std::greater());
-  double may_shed = scenario.shed_peaks ? 1 - scenario.plan_for + kRounding : 0;
-  for (const auto& [slots, share] : needs) {
-    may_shed -= share;
-    if (may_shed < 0) return slots;
-  }
-  return 0;
+  const double may_shed = scenario.shed_peaks ? 1 - scenario.plan_for + kRounding : 0;
+  const auto shed = static_cast<std::size_t>(may_shed * scenario.segments);
+  return shed < needs.size() ? needs[shed] : 0;
 }
 
 }  // namespace layercast::inline planner

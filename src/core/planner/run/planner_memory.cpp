@@ -8,6 +8,7 @@
 #include "core/planner/run/best_bitrate.h"
 #include "core/planner/run/code_choice.h"
 #include "core/scenario/cap.h"
+#include "core/scenario/moves.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -213,10 +214,17 @@ std::optional<std::uint32_t> Planner::Memory::min_slots() {
   return smallest_budgets(problem_, lower).back().slots().value_or(*for_the_mean);
 }
 
+Attendance Planner::Memory::attendance() const {
+  if (part_ || given_.moves.empty()) return part_;
+  return [this](std::size_t group, std::uint32_t segment) {
+    return phone_segments(given_, given_.groups[group], Range::only(segment));
+  };
+}
+
 const Decision& Planner::Memory::decision() {
   return hinted_ ? *hinted_ : decision_.get([&] {
     return Decision{policy(), search().min_slots(), search().peak_slots(),
-                    successes_when_sent(settled(), run())};
+                    successes_when_sent(settled(), run(), attendance())};
   });
 }
 

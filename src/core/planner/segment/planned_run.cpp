@@ -18,21 +18,32 @@ PlannedRun::PlannedRun(Policy policy, std::span<const SizeClass> classes)
       splits_(split_slots(policy_, classes)),
       importance_(classes.size()),
       by_need_(classes.size()) {
-  const Tables& tables = *policy_.tables;
+  set_importance();
   std::vector<double> needs;
-  for (std::size_t index = 0; index < classes.size(); ++index) {
+  for (const SizeClass& each : classes) needs.push_back(policy_.tables->need(each.sizes));
+  std::iota(by_need_.begin(), by_need_.end(), 0);
+  std::ranges::stable_sort(by_need_, {}, [&](std::size_t index) { return needs[index]; });
+}
+
+PlannedRun PlannedRun::weighed_by(std::span<const SizeClass> classes) const {
+  PlannedRun run = *this;
+  run.classes_ = classes;
+  run.set_importance();
+  return run;
+}
+
+void PlannedRun::set_importance() {
+  const Tables& tables = *policy_.tables;
+  for (std::size_t index = 0; index < classes_.size(); ++index) {
     double failures = kLeastChance;
     for (std::size_t binding = 0; binding < policy_.terms.size(); ++binding) {
       if (splits_[index].sends(tables.promise(binding).end))
         failures += splits_[index].failures[binding];
     }
-    importance_[index] = classes[index].share * failures;
-    needs.push_back(tables.need(classes[index].sizes));
+    importance_[index] = classes_[index].share * failures;
   }
   const double all = std::accumulate(importance_.begin(), importance_.end(), 0.0);
   for (double& share : importance_) share /= all;
-  std::iota(by_need_.begin(), by_need_.end(), 0);
-  std::ranges::stable_sort(by_need_, {}, [&](std::size_t index) { return needs[index]; });
 }
 
 Allocation PlannedRun::allocation(std::size_t index) const {
@@ -83,6 +94,7 @@ std::vector<Pick> PlannedRun::picks(std::size_t count, std::uint64_t key) const 
   std::vector<Pick> picks;
   double until_next = Random(Stream::kPlanCertificate, {key}).uniform();
   for (const std::size_t index : by_need_) {
+    if (classes_[index].share == 0) continue;
     const double expected = evenly / classes + (count - evenly) * importance_[index];
     until_next -= expected;
     while (until_next < 0) {

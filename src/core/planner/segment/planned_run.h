@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -21,10 +22,16 @@ struct PlacedPick : Pick {
   std::shared_ptr<const PlacedSegment> segment;
 };
 
+// The phones of a group that a run serves in one of its segments. Empty if that never changes.
+using Attendance = std::function<double(std::size_t group, std::uint32_t segment)>;
+
 // It refers to the classes: all of a problem's, or strata of them.
 class PlannedRun {
  public:
   PlannedRun(Policy policy, std::span<const SizeClass> classes);
+
+  // The same run, whose classes have other shares.
+  PlannedRun weighed_by(std::span<const SizeClass> classes) const;
 
   const Policy& policy() const { return policy_; }
   const Block& block() const { return block_; }
@@ -52,6 +59,8 @@ class PlannedRun {
   std::size_t typical(std::size_t layer, double quantile = 0.5) const;
 
  private:
+  void set_importance();
+
   Policy policy_;
   Block block_;
   std::span<const SizeClass> classes_;

@@ -110,16 +110,20 @@ std::vector<LayerSizes> FileAttachments::read_sizes(const Setting& sizes, const 
   if (columns) {
     for (const Setting& column : columns.list(kMaxLayers)) names.push_back(column_name(column));
   }
-  return read_for(sizes, [&] {
+  std::vector<LayerSizes> rows = read_for(sizes, [&] {
     return read_sizes_table({inputs_.read(file, kMaxTableFileBytes), file, notes_}, names,
                             segment_ms);
   });
+  video_lengths_.insert(rows.size());
+  return rows;
 }
 
 Video FileAttachments::read_files(const Setting& files, std::optional<std::uint32_t> segments) {
   const std::string key =
       fmt::format("{} {}", segments.value_or(0), (directory_ / files.text()).string());
-  return inputs_.videos.at(key, [&] { return measure_files(files, segments); });
+  Video video = inputs_.videos.at(key, [&] { return measure_files(files, segments); });
+  video_lengths_.insert(video.sizes.size());
+  return video;
 }
 
 Video FileAttachments::measure_files(const Setting& files,

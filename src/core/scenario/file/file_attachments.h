@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,9 @@ class FileAttachments : public Attachments {
   TraceReplay read_trace(const Setting& trace) override;
   SeatMap read_seats(const Setting& table) override;
 
+  // The segments of each table of sizes or set of files that it has read.
+  const std::set<std::size_t>& video_lengths() const { return video_lengths_; }
+
  private:
   Video measure_files(const Setting& files, std::optional<std::uint32_t> segments) const;
 
@@ -29,6 +33,7 @@ class FileAttachments : public Attachments {
   InputFiles& inputs_;
   std::vector<std::string>& notes_;
   std::size_t trace_packets_ = 0;
+  std::set<std::size_t> video_lengths_;
 };
 
 }  // namespace layercast::inline scenario
