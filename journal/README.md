@@ -58,6 +58,7 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [Damaged ledgers](ledger-damage.md) | Damage or a newer format, and ledgers that disagree |
 | [Falling behind](falling-behind.md) | Which segment a late tower takes next |
 | [Taking the air](taking-the-air.md) | How a new run finds out that it can start, before it ends the one on air |
+| [Lifted faults](lifted-faults.md) | How a verdict learns, without its operator, that another command cut a fault short |
 | [Dealing](dealing.md) | Starting with the hosts that are there, and how many phones each gets |
 | [The registry](registry.md) | How nodes find one that has moved, and how a member moves with its old keys |
 | [Stopping](stopping.md) | Ending a run with a blank one, and what `status` calls ready |

@@ -24,4 +24,4 @@ A run that then fails before air time has still lifted the faults of one that is
 
 ## Test
 
-`tests/cases`, case B6.
+`tests/cases`, case B6. In B6b the collectors are struck too.

@@ -17,7 +17,7 @@ None is possible for a host whose every clock stops with it. Let its link take u
 
 | | At t | From then on | Needs |
 |---|---|---|---|
-| A | The host freezes for d | Up takes u, and down v + d | Decodes with less than d to spare are late |
+| A | The host freezes for d | Up takes u, and down v + d, also for what is on its way at t | Decodes with less than d to spare are late |
 | B | Nothing stops | Up takes u + d, and down v | They are on time, and `kept`, since one slow link leaves nothing in doubt |
 
 1. What the host does at c by its own clock happens at c + d in A, and at c in B.
@@ -29,6 +29,9 @@ By induction over the messages, every node sees the same bytes at the same readi
 
 We keep B's verdict, since A takes two faults of equal length at one instant. Its phones decoded in the time that they were given, so the error hides no miss: they count as
 reached where they should be absent. A clock that does not freeze with the machine would settle it.
+
+Doubt is no way out. B is any run in which a host's uplink slows by more than its decodes have to spare, and the manual promises that such a delay changes no outcome.
+Nor is the wall clock: it stops with the rest in A, and nothing says that anybody will set it.
 
 ## Cost
 

@@ -43,7 +43,7 @@ needs somebody to collect it, and writes to a data directory that it has no clai
 
 | Option that was not built | Why not |
 |---|---|
-| Doubt every gap that spans a reboot | A loss of power is one fault |
+| Doubt every gap that spans a reboot | It is sound, but makes B `incomplete`. The third promise says that a host which loses power affects only itself, and every schedule with such a fault demands `down`. |
 | Peers note that the links were closed, and did not fall silent | An orderly reboot closes them too |
 | Read the last boot's kernel log | It needs rights, and a log that persists |
 | Note beforehand that memory is short | One allocation can take the rest, and a machine that is merely full would put each loss of power in doubt |

@@ -13,7 +13,7 @@ It lifted all faults before it asked the store, although only those of members c
 
 ## Fix
 
-It lifts the members' faults, asks the store, and only then lifts the rest. [S230](S230-struck-node-is-woken-to-be-tried.md) is what remains.
+It lifts the members' faults, asks the store, and only then lifts the rest. [S230](S230-struck-node-is-woken-to-be-tried.md) is what remained.
 
 ## Test
 

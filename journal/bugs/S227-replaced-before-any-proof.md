@@ -16,6 +16,9 @@ A proof needs a block that left after the host's links had closed, and before it
 The rule keeps a host unreported unless it is proved gone. Calling such a short silence `in_doubt` would be sound, since those are misses, and takes one condition in `Inquest::look_into`.
 But lost reports would then no longer make a run `incomplete`, which the schedule of wiped disks demands.
 
+The case and that schedule, `hosts_lose_disks`, strike the same fault: a kill, and a start on an empty disk 1 or 2 s later. One demands that nothing is unreported, and the other that nothing is in doubt.
+So this is a choice of promise, and the manual makes the schedule's: a gap that nothing accounts for is unreported. The successor's record cannot account for it, since the old disk may still hold batches.
+
 ## Test
 
 `tests/cases`, case S227.

@@ -1,6 +1,6 @@
 # S230: A run wakes a dead operator's struck node to try it, and can still be refused
 
-Status: open
+Status: fixed
 Found by: reading, during the fix of [S221](S221-faults-lifted-before-the-store-answers.md).
 
 ## How it showed
@@ -9,11 +9,12 @@ A run paused a member, and its operator died. A second run woke that member, and
 
 ## Cause
 
-A struck node cannot be tried until its fault is lifted.
+`run` woke the struck members without counting the others. And nothing kept a run that had lost a fault from being `kept`.
 
-## Why it is open
+## Fix
 
-Leaving the fault keeps every later run out ([B6](B6-faults-keep-the-next-run-out.md)). Taking the air untried can cost both runs ([M501](M501-failed-start-ends-the-live-run.md)). Striking again after the refusal would not undo the gap.
+It wakes no member unless two would then run. A node that must be woken can still fail afterwards, so each early lifting goes on the
+run's record: see [S450](S450-lifted-fault-is-kept.md) and [Lifted faults](../lifted-faults.md).
 
 ## Test
 

@@ -13,7 +13,6 @@ OPEN = {
     "P9",
     "S227",
     "S229",
-    "S230",
     "S321",
     "S410",
     "S462",
@@ -21,6 +20,7 @@ OPEN = {
 
 # Bugs that were found twice: the later ID, and the first.
 FOUND_AGAIN = {
+    "B6b": "B6",
     "M500b": "M500",
     "R9": "S6",
     "S13": "R11",

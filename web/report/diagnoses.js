@@ -129,6 +129,8 @@ const OTHER_REASONS = {
       " fetches late records."] },
   no_stored_plan: { why: ["The run's directory lacks plans, so nothing shows that each had one."],
     fix: ["On a cluster, ", code("layercast report DIR --cluster CLUSTER"), " fetches them."] },
+  lifted_fault: { why: ["The run was spared part of a fault, which might have broken it."],
+    fix: ["Rehearse again, and leave ", code("layercast run"), " running."] },
   never_present: {
     why: ["Its hosts were away for the whole run, or none of its phones is within its coverage."],
     fix: ["Rehearse again with those hosts running, or with more phones."] },

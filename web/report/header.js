@@ -9,6 +9,7 @@ const UNDECIDED = {
   unreported: "Results are missing",
   in_doubt: "Some misses are in doubt",
   no_stored_plan: "Plans are missing",
+  lifted_fault: "A fault was lifted early",
   never_present: "A group was never present",
 };
 

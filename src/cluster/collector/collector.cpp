@@ -47,6 +47,7 @@ class Collector final : public Role {
   void start_over() {
     services_.clear();
     writers_.clear();
+    supervisors_.clear();
     callers_.clear();
     witnesses_.clear();
     peers_.clear();
@@ -54,6 +55,7 @@ class Collector final : public Role {
     started_ = BootClock::now();
     roll_.emplace(context_);
     serve(kGiveService, &Collector::accept_giver);
+    serve(kSupervisorService, &Collector::accept_supervisor);
     serve(kTakeService, &Collector::accept_taker);
     serve(kWitnessService, &Collector::accept_witness);
     for (const Node& node : context_.layout.with_role(RoleKind::kCollector)) {
@@ -79,14 +81,22 @@ class Collector final : public Role {
     const Node* node = context_.layout.find(link->peer());
     const auto writer = node != nullptr ? writer_number(*node) : std::nullopt;
     if (!writer) return turn_away(*link);
+    writers_.emplace(*writer, take_from(*writer, std::move(link)));
+  }
+
+  void accept_supervisor(std::unique_ptr<Link> link) {
+    if (context_.layout.find(link->peer()) == nullptr) return turn_away(*link);
+    supervisors_.push_back(take_from(kSupervisorWriter, std::move(link)));
+  }
+
+  std::unique_ptr<Taker> take_from(std::uint32_t writer, std::unique_ptr<Link> link) {
     const auto answered = [this](const ReportMessage& answer) {
       count(answer);
       show_witnesses(answer);
     };
-    writers_.emplace(*writer, std::make_unique<Taker>(archive_, std::move(link),
-                                                      Taker::Options{.host = writer,
-                                                                     .answered = answered,
-                                                                     .has_expired = has_expired_}));
+    return std::make_unique<Taker>(
+        archive_, std::move(link),
+        Taker::Options{.host = writer, .answered = answered, .has_expired = has_expired_});
   }
 
   void accept_taker(std::unique_ptr<Link> link) {
@@ -133,6 +143,7 @@ class Collector final : public Role {
   void review() {
     call_the_roll();
     const auto closed = [](const auto& link) { return !link->is_open(); };
+    std::erase_if(supervisors_, closed);
     std::erase_if(callers_, closed);
     std::erase_if(witnesses_, closed);
     const auto& runs = archive_.held().runs;
@@ -176,6 +187,7 @@ class Collector final : public Role {
   bool caught_up_ = false;
   std::vector<std::unique_ptr<Taker>> peers_;
   std::multimap<std::uint32_t, std::unique_ptr<Taker>> writers_;
+  std::vector<std::unique_ptr<Taker>> supervisors_;
   std::vector<std::unique_ptr<Giver>> callers_;
   std::optional<RollCall> roll_;  // Only while writers can get a link.
   std::vector<std::unique_ptr<Link>> witnesses_;

@@ -14,6 +14,7 @@ namespace layercast::inline collector {
 inline constexpr const char* kGiveService = "reports/give";
 inline constexpr const char* kTakeService = "reports/take";
 inline constexpr const char* kWitnessService = "reports/witness";
+inline constexpr const char* kSupervisorService = "reports/supervisor";
 
 struct Offer {
   Inventory held;

@@ -23,6 +23,11 @@ Rulings::Rulings(const RunSettings& settings, const Holdings& holdings,
     lost_.emplace(settings, holdings, records.incarnations, absences_.gaps(),
                   [&](std::uint32_t segment) { return consult(segment).towers.sightings; });
   }
+  for (const Incarnation& record : records.incarnations) {
+    if (record.mark && !record.mark->fault_lifted_at.empty()) {
+      faults_lifted_at_.insert(record.mark->fault_lifted_at);
+    }
+  }
   RangeSet reported;
   for (const auto& [writer, held] : holdings) {
     if (writer.first < kFirstTowerWriter) reported.add(held);

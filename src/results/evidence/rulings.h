@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "results/evidence/absences.h"
@@ -46,6 +47,8 @@ class Rulings {
   std::uint32_t segments_reported() const { return segments_reported_; }
   // The same for a batch or a tower's record.
   std::uint32_t segments_recorded() const { return absences_.segments_recorded(); }
+  // See Incarnation::Mark::fault_lifted_at.
+  const std::set<std::string>& faults_lifted_at() const { return faults_lifted_at_; }
 
  private:
   void add_lost_hosts(const Sightings& seen, WhileDown while_down, SegmentOutcomes& outcomes) const;
@@ -55,6 +58,7 @@ class Rulings {
   Absences absences_;
   std::optional<LostHosts> lost_;
   std::uint32_t segments_reported_ = 0;
+  std::set<std::string> faults_lifted_at_;
 };
 
 }  // namespace layercast::inline results

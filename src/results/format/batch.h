@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "core/base/ranges.h"
@@ -21,6 +22,8 @@ using IncarnationId = std::uint64_t;
 // Stands for the first tower where a report names its host.
 inline constexpr std::uint32_t kFirstTowerWriter = 0xffff0000;
 inline constexpr std::uint32_t kTowerWriters = 2;
+// Stands there for the supervisor of any node, when that tells of a lifted fault.
+inline constexpr std::uint32_t kSupervisorWriter = kFirstTowerWriter - 1;
 
 // A restarted host or receiver must decode again within this many segments.
 inline constexpr std::uint32_t kResumeSegments = 2;
@@ -109,6 +112,8 @@ struct Incarnation {
     std::optional<Previous> end;
     // A tower's, of a few seconds after the run. It makes none if every host is on it.
     std::optional<Roll> last_roll;
+    // A supervisor's: the node whose fault another command had lifted while the run was on air.
+    std::string fault_lifted_at;
 
     bool operator==(const Mark&) const = default;
   };

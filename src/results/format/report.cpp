@@ -146,6 +146,11 @@ Incarnation::Previous unpack(const wire::SealedIncarnation::Previous& sealed) {
           {sealed.fed_begin(), sealed.fed_end()}};
 }
 
+std::string unpack_node_name(const std::string& name) {
+  require(name.find_first_not_of("abcdefghijklmnopqrstuvwxyz-0123456789") == std::string::npos);
+  return name;
+}
+
 template <typename Message>
 Message open(const Report& report) {
   Message message;
@@ -216,6 +221,7 @@ Incarnation unseal_incarnation(const Report& report) {
     incarnation.mark->slow_resume = mark.slow_resume();
     if (mark.has_end()) incarnation.mark->end = unpack(mark.end());
     if (mark.has_last_roll()) incarnation.mark->last_roll = unpack(mark.last_roll());
+    incarnation.mark->fault_lifted_at = unpack_node_name(mark.fault_lifted_at());
     if (mark.has_read_at()) {
       incarnation.mark->reading = {Instant(unpack_time(mark.read_at().ns())),
                                    unpack_time(mark.at_most_ns()), unpack_time(mark.alone_for_ns()),
@@ -304,6 +310,7 @@ Report seal(const Incarnation& incarnation) {
     sealed.mutable_mark()->set_slow_resume(mark->slow_resume);
     if (mark->end) pack(*mark->end, *sealed.mutable_mark()->mutable_end());
     if (mark->last_roll) pack(*mark->last_roll, *sealed.mutable_mark()->mutable_last_roll());
+    sealed.mutable_mark()->set_fault_lifted_at(mark->fault_lifted_at);
     if (mark->reading) {
       pack(mark->boot, mark->reading->at, *sealed.mutable_mark()->mutable_read_at());
       sealed.mutable_mark()->set_at_most_ns(mark->reading->at_most.count());

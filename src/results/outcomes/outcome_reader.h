@@ -39,6 +39,7 @@ class OutcomeReader {
   std::uint32_t segments_reported() const { return rulings_->segments_reported(); }
   // The same for a batch or a tower's record.
   std::uint32_t segments_aired() const { return rulings_->segments_recorded(); }
+  const std::set<std::string>& faults_lifted_at() const { return rulings_->faults_lifted_at(); }
   const Damage& damage() const { return damage_; }
 
  private:

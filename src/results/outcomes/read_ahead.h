@@ -22,6 +22,9 @@ class ReadAhead {
   // Keeps a reference to the directory. Throws as OutcomeReader does.
   ReadAhead(const RunDirectory& run, Extent extent);
 
+  const std::set<std::string>& faults_lifted_at() const {
+    return readers_.front().faults_lifted_at();
+  }
   std::uint32_t segments() const { return segments_; }
   std::uint32_t segments_aired() const { return readers_.front().segments_aired(); }
   // Call it once for each of them.

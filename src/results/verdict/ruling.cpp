@@ -177,6 +177,12 @@ Sentences unseen_groups(const RunSettings& settings, const Verdict& verdict) {
   return found;
 }
 
+Sentences lifted_faults(const RunSettings& /*settings*/, const Verdict& verdict) {
+  if (verdict.faults_lifted_at.empty()) return {};
+  return {fmt::format("Another command lifted the faults of {} before their time.",
+                      fmt::join(verdict.faults_lifted_at, ", "))};
+}
+
 std::string unchecked_plans(const Verdict& verdict) {
   return fmt::format("No stored plan could be compared with what was heard of {}.",
                      describe(verdict.no_stored_plan, "segment"));
@@ -284,7 +290,8 @@ constexpr std::array kRules{Rule{"two_plans", two_plans, Ruling::kBroken},
                             Rule{"short_group", short_groups, Ruling::kBroken},
                             Rule{"in_doubt", doubtful_groups, Ruling::kIncomplete},
                             Rule{"never_present", unseen_groups, Ruling::kIncomplete},
-                            Rule{"no_stored_plan", lacking_plans, Ruling::kIncomplete}};
+                            Rule{"no_stored_plan", lacking_plans, Ruling::kIncomplete},
+                            Rule{"lifted_fault", lifted_faults, Ruling::kIncomplete}};
 
 }  // namespace
 

@@ -171,6 +171,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   verdict.fault_costs = faults.costs();
   verdict.unexplained = faults.unexplained();
   verdict.damage = reader.damage();
+  verdict.faults_lifted_at = reader.faults_lifted_at();
   verdict.lacks_plans &= extent == Extent::kWholeRun;
   rule(settings, verdict);
   add_omissions(settings, verdict);

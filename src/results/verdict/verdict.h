@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -62,6 +63,8 @@ struct Verdict {
   bool lacks_plans = false;
   // Those from which every phone was absent.
   RangeSet nobody_present;
+  // The nodes whose faults another command lifted while the run was on air.
+  std::set<std::string> faults_lifted_at;
   std::uint32_t slowest_resume = 0;
   std::uint32_t slowest_host = 0;
   Damage damage;
@@ -88,7 +91,7 @@ struct Verdict {
 // 3. kBroken if a group reached its target less often than promised, leaving out the misses that
 //    are in doubt.
 // 4. kIncomplete if a group falls short only by those, or was never present, or a segment that was
-//    heard has no stored plan.
+//    heard has no stored plan, or another command lifted a fault.
 Verdict compute_verdict(const RunDirectory& run, Extent extent = Extent::kWholeRun,
                         const Progress& progress = no_progress);
 

@@ -26,6 +26,7 @@ from cases.harness.case import (
     write,
 )
 from cases.harness.cluster import (
+    COLLECTORS,
     FORTY_PHONES,
     FOUR_PHONES,
     STORES,
@@ -293,6 +294,15 @@ def test_log_lines_stay_out_of_the_json():
     sys.exit(trial())
 
 
+WITH_VIDEO = re.sub("layer_packets.*", 'files = "video/{segment}-{layer}.bin"', STAND)
+WITHOUT_VIDEO = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none video && exec "$@"', "sh"]
+
+
+def write_video():
+    for layer in (1, 2, 3):
+        write(f"video/0-{layer}.bin", 1000 * "x")
+
+
 @fault_case("M501")
 def test_a_run_that_cannot_start_leaves_the_one_on_air_alone():
     """A run that cannot start must leave the one on air alone, whatever hinders it: a video
@@ -300,19 +310,10 @@ def test_a_run_that_cannot_start_leaves_the_one_on_air_alone():
     dead host.
     """
     VOLUME = TMP / "volume"
-    WITHOUT_VIDEO = [
-        "unshare",
-        "--mount",
-        "sh",
-        "-c",
-        'mount -t tmpfs none video && exec "$@"',
-        "sh",
-    ]
 
     def attempts(cluster):
         """Each with the words that its refusal must have."""
-        video = re.sub("layer_packets.*", 'files = "video/{segment}-{layer}.bin"', STAND)
-        yield cluster.run("unseen", "--segments=1", scenario=video), "0-1.bin"
+        yield cluster.run("unseen", "--segments=1", scenario=WITH_VIDEO), "0-1.bin"
 
         crowd = [
             "--phones=8000",
@@ -346,8 +347,7 @@ def test_a_run_that_cannot_start_leaves_the_one_on_air_alone():
         return sound.goes_on_air(), f"four runs left it on air. The fifth said: {sound.said}"
 
     enter_namespaces()
-    for layer in (1, 2, 3):
-        write(f"video/0-{layer}.bin", 1000 * "x")
+    write_video()
     VOLUME.mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=20m", "disk", VOLUME], check=True)
     try:
@@ -409,6 +409,76 @@ def test_nor_does_one_that_finds_no_store_lift_those_of_a_dead_operator():
 def test_not_even_on_a_node_that_it_had_to_try():
     """The fault is the third member's."""
     conclude_that_a_refusal_wakes_nobody("store-3")
+
+
+def abandon_while_paused(cluster, struck, *options):
+    """Airs a run that pauses those nodes, and kills its operator. Returns the run, and a function
+    that counts those that are paused.
+    """
+    pauses = faults(*((0.5, "pause", name, 600) for name in struck))
+    run = cluster.run("first", *options, pauses).on_air()
+    nodes = json.loads((run.out / "nodes.json").read_text())
+    files = [Path(f"/proc/{node['pid']}/status") for node in nodes if node["name"] in struck]
+
+    def paused():
+        return sum("(stopped)" in file.read_text() for file in files)
+
+    need(wait_for(lambda: paused() == len(struck), 10), f"no fault struck: {run.said}")
+    run.kill()
+    return run, paused
+
+
+@fault_case("S450")
+def test_a_run_whose_faults_another_lifted_is_not_kept():
+    """A run pauses both towers for good, and its operator dies. Another wakes them, and is refused
+    since they lack its video. The first plays on, and is fetched into a new directory.
+    """
+    enter_namespaces()
+    write_video()
+    cluster = Cluster(2, FOUR_PHONES).start(*TOWERS, prefix=WITHOUT_VIDEO).start().serving()
+    first, paused = abandon_while_paused(cluster, TOWERS, "--segments=12", "--set=promise=0.5")
+    second = cluster.run("second", "--segments=1", scenario=WITH_VIDEO)
+    need(second.refused() and "0-1.bin" in second.verdict, f"no refusal: {second.verdict}")
+    need(not paused(), "a tower was not woken")
+    woken_on_air = time.monotonic() < first.zero + 12
+    first.at(13)
+    verdict = cluster.fetch("fetched").json
+    is_told = "lifted_fault" in verdict["reason_kinds"]
+    conclude(
+        verdict["verdict"] != "kept" and (is_told or not woken_on_air),
+        f"{verdict['headline']}: {verdict['reasons']}",
+    )
+
+
+@fault_case("S451")
+def test_a_stop_that_fails_lifts_no_fault_off_the_record():
+    """A dead operator's run has paused a tower, and `stop` finds two members dead. It may wake the
+    tower only once two collectors can store that.
+    """
+    cluster = Cluster(2, FOUR_PHONES).start().serving()
+    _, paused = abandon_while_paused(cluster, ["tower-2"], "--segments=600")
+
+    def stop_in_vain():
+        need(call("stop", cluster.path, "--wait=3").returncode == 4, "stop did not fail")
+
+    cluster.kill(*STORES[:2], *COLLECTORS[:2])
+    stop_in_vain()
+    if not paused():
+        finish(BUG, "the tower was woken while only one collector ran")
+    cluster.start(*COLLECTORS[:2])
+    if not wait_for(lambda: stop_in_vain() or not paused(), 30):
+        finish(BUG, "the tower was never woken")
+    verdict = cluster.fetch("first", "--wait=1").json
+    conclude("lifted_fault" in verdict["reason_kinds"], f"the reasons: {verdict['reasons']}")
+
+
+@fault_case("B6b")
+def test_the_next_run_lifts_faults_that_keep_the_store_and_the_collectors_down():
+    """The members' faults wait for collectors that are struck themselves."""
+    cluster = Cluster(2, FOUR_PHONES).start().serving()
+    abandon_while_paused(cluster, [*STORES[:2], *COLLECTORS], "--segments=600")
+    second = cluster.run("second", "--segments=1", "--wait=30")
+    conclude(second.goes_on_air(), f"the next run: {second.said}")
 
 
 @fault_case("M521")

@@ -279,6 +279,19 @@ TEST_F(Collectors, AHostMayReportOnlyAsItselfAndOnlyWholeReports) {
   EXPECT_EQ(on_disk(file_of(0)), 1);
 }
 
+TEST_F(Collectors, ASupervisorOfAnyRoleMayReportButAsNoHost) {
+  start(0);
+  Caller supervisor(cluster, "store-1", kSupervisorService);
+  const Report own = seal(Incarnation{.run = kRun,
+                                      .host = kSupervisorWriter,
+                                      .id = 1,
+                                      .mark = Incarnation::Mark{.fault_lifted_at = "store-1"}});
+
+  const Receipt receipt = deliver(supervisor, {report_of(0, 0), own});
+  EXPECT_THAT(receipt.stored, ElementsAre(own.key));
+  EXPECT_EQ(receipt.refused.size(), 1);
+}
+
 TEST_F(Collectors, AHostIsToldOfItsOwnReportsAlone) {
   start(0);
   Caller first(cluster, "host-1", kGiveService);

@@ -97,6 +97,23 @@ TEST_F(VerdictTest, NorDoesItVouchForFaultsWithoutTheOperatorsLog) {
             "kept, but 1 fault was not tried, and 1 fault was not seen through");
 }
 
+TEST_F(VerdictTest, ALiftedFaultUndoesKeptButNotBroken) {
+  for (const bool falls_short : {false, true}) {
+    begin(two_hosts(8, 5));
+    if (falls_short) outcome(0, 0) = kNoLayer;
+    run->store({seal(Incarnation{.run = run->directory().settings().id,
+                                 .host = kSupervisorWriter,
+                                 .id = 7,
+                                 .mark = Incarnation::Mark{.fault_lifted_at = "tower-2"}})});
+    const Json told = json();
+    EXPECT_EQ(told["verdict"], falls_short ? "broken" : "incomplete");
+    ASSERT_EQ(told["reasons"].size(), falls_short ? 2 : 1);
+    EXPECT_EQ(told["reason_kinds"].back(), "lifted_fault");
+    EXPECT_EQ(told["reasons"].back(),
+              "Another command lifted the faults of tower-2 before their time.");
+  }
+}
+
 TEST_F(VerdictTest, ALayerThatWasNeverSentIsNotBlamedOnLoss) {
   begin(two_hosts(8, 5));
   std::filesystem::remove(run->directory().path() / "plans.db");

@@ -70,7 +70,10 @@ class Rehearsal {
                  [this](const NodeState& before, const NodeState& after) { saw(before, after); }) {}
 
   Loop& loop() { return loop_; }
-  SupervisorLinks& supervisors() { return *supervisors_; }
+
+  bool strike_through_supervisor(const Fault& fault) {
+    return supervisors_->strike(fault, run_.settings().id, due(), latest_end());
+  }
 
   // Makes this the run of a cluster that may have another on air, and waits for the nodes. The
   // store's taking it ends the other, so the nodes try this one first.
@@ -85,7 +88,7 @@ class Rehearsal {
     if (!await(has_news_of_a_tower, BootClock::now() + options_.patience)) refuse_unready(nodes());
     // The other run's faults may be all that is in the way. They stay until the rest have passed.
     pass_trial();
-    supervisors_->lift_faults(RoleKind::kStore);
+    wake_the_store();
     ask_store([&](StoreClient& store) {
       store.newer_run(std::numeric_limits<std::uint64_t>::max(), options_.patience);
     });
@@ -253,6 +256,23 @@ class Rehearsal {
     return other;
   }
 
+  // A lifted fault costs the other run its verdict, so no member is woken to be alone. One that is
+  // woken needs the collectors: see FaultOrders.
+  void wake_the_store() {
+    const auto has_two = [](std::span<const NodeState> states, RoleKind role) {
+      return 2 <= std::ranges::count_if(states, [&](const NodeState& state) {
+               return state.node.role == role && state.reachable;
+             });
+    };
+    const auto may_answer = [&] {
+      return !supervisors_->has_met_faults() || has_two(prospects(), RoleKind::kStore);
+    };
+    if (!await(may_answer, BootClock::now() + options_.patience)) refuse_silent_store();
+    std::set spared{RoleKind::kTower, RoleKind::kHost};
+    if (has_two(monitor_.nodes(), RoleKind::kCollector)) spared.insert(RoleKind::kCollector);
+    supervisors_->lift_faults(spared);
+  }
+
   std::vector<NodeState> prospects() const {
     return after_trial(monitor_.nodes(), run_.settings().id,
                        std::bind_front(&SupervisorLinks::is_struck, supervisors_.get()));
@@ -277,12 +297,15 @@ class Rehearsal {
     try {
       await(answered, Instant::max());
     } catch (const StoreUnreachable& failure) {
-      const std::string missing = nodes().missing;
-      throw MachineFailure(
-          missing.empty() ? failure.what()
-                          : "the store does not answer: " + missing + held_fault(RoleKind::kStore) +
-                                ". It needs two members that have kept running, or else all three");
+      if (nodes().missing.empty()) throw MachineFailure(failure.what());
+      refuse_silent_store();
     }
+  }
+
+  [[noreturn]] void refuse_silent_store() const {
+    throw MachineFailure("the store does not answer: " + nodes().missing +
+                         held_fault(RoleKind::kStore) +
+                         ". It needs two members that have kept running, or else all three");
   }
 
   // To follow the list of what is missing.
@@ -433,8 +456,7 @@ Instant rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,
   Rehearsal rehearsal(run, cluster, options, /*supervised=*/true);
   rehearsal.take_the_air();
   const auto strike = [&](const Fault& fault) {
-    return rehearsal.supervisors().strike(
-        fault, std::max<Duration>(rehearsal.latest_end() - BootClock::now(), 0s));
+    return rehearsal.strike_through_supervisor(fault);
   };
   const Duration countdown = std::max<Duration>(kLead + 2 * kBeat, time_to_synchronise(run));
   run.write_log(rehearsal.broadcast(countdown, strike, Collection::cannot_tell));

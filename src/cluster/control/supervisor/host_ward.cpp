@@ -1,6 +1,5 @@
 #include "cluster/control/supervisor/host_ward.h"
 
-#include <algorithm>
 #include <utility>
 
 #include "cluster/collector/messages.h"
@@ -16,23 +15,9 @@ void HostWard::note_death() {
   if (!dead || dead->death == Death::kKilled || dead->is_outdated) return;
   const std::optional<Incarnation> mark = Lineage(dead->progress.incarnation.host, dead).mark_end();
   if (!mark || std::exchange(told_, mark->mark->end) == mark->mark->end) return;
-
-  const Report report = seal(*mark);
-  const std::string delivery = serialize(Delivery{{report}});
-  const std::string receipt = serialize(Receipt{{report.key}});
-  for (const Node& node : layout_.with_role(RoleKind::kCollector)) {
-    std::unique_ptr<Link>& link = deliveries_.at(node.index);
-    const auto received = [&link, receipt](std::string_view answer) {
-      if (answer == receipt) link.reset();
-    };
-    link = network_.dial(
-        node, kGiveService,
-        {.opened = [&link, delivery] { link->send(delivery); }, .received = received});
-  }
+  courier_.emplace(network_, layout_, kGiveService, seal(*mark));
 }
 
-bool HostWard::is_telling() const {
-  return std::ranges::any_of(deliveries_, [](const auto& link) { return link != nullptr; });
-}
+bool HostWard::is_telling() const { return courier_ && courier_->receipts() < kCollectors; }
 
 }  // namespace layercast::inline control

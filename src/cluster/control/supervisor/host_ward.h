@@ -2,12 +2,10 @@
 // crashed for good passes for a machine that was taken away.
 #pragma once
 
-#include <array>
-#include <memory>
 #include <optional>
 
 #include "cluster/collector/roll_call.h"
-#include "results/format/report.h"
+#include "cluster/control/supervisor/courier.h"
 
 namespace layercast::inline control {
 
@@ -27,7 +25,7 @@ class HostWard {
   const Path progress_file_;
   RollLinks presence_{network_, layout_};
   std::optional<Incarnation::Previous> told_;
-  std::array<std::unique_ptr<Link>, kCollectors> deliveries_;
+  std::optional<Courier> courier_;
 };
 
 }  // namespace layercast::inline control

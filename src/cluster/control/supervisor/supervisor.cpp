@@ -11,6 +11,7 @@
 #include "cluster/control/control.pb.h"
 #include "cluster/control/registry/follower.h"
 #include "cluster/control/stop_request.h"
+#include "cluster/control/supervisor/fault_orders.h"
 #include "cluster/control/supervisor/host_ward.h"
 #include "cluster/control/supervisor/supervised_node.h"
 #include "os/companion.h"
@@ -22,52 +23,11 @@ namespace layercast::inline control {
 namespace {
 
 constexpr const char* kService = "faults";
-constexpr std::uint64_t kNoSerial = 0;
-constexpr double kLongestFaultSeconds = 1e7;
 
 static_assert(static_cast<int>(FaultKind::kKill) == wire::FaultOrder::KILL &&
               static_cast<int>(FaultKind::kRestart) == wire::FaultOrder::RESTART &&
               static_cast<int>(FaultKind::kPause) == wire::FaultOrder::PAUSE &&
               static_cast<int>(FaultKind::kCut) == wire::FaultOrder::CUT);
-
-// Strikes a node for the latest run that it has heard of.
-class FaultOrders {
- public:
-  explicit FaultOrders(SupervisedNode& node) : node_(node) {}
-
-  void obey(const std::weak_ptr<Link>& sender, std::string_view message) {
-    wire::FaultOrder order;
-    if (!order.ParseFromArray(message.data(), message.size())) return;
-    // The store gives a run its serial, and an earlier run's faults may be keeping it down.
-    if (order.serial() == kNoSerial) {
-      suitor_ = sender;
-      return lift_if_abandoned();
-    }
-    if (order.serial() < serial_) return;
-    owner_ = sender;
-    if (std::exchange(serial_, order.serial()) < order.serial()) node_.lift_faults();
-    if (order.has_kind() && wire::FaultOrder::Kind_IsValid(order.kind()) && order.seconds() >= 0) {
-      node_.strike(static_cast<FaultKind>(order.kind()),
-                   from_seconds(std::min(order.seconds(), kLongestFaultSeconds)));
-    }
-  }
-
-  // A run with no serial may yet be refused, so it gets no say while the faults' own run is driven.
-  void lift_if_abandoned() {
-    if (is_there(suitor_) && !is_there(owner_)) node_.lift_faults();
-  }
-
- private:
-  static bool is_there(const std::weak_ptr<Link>& sender) {
-    const std::shared_ptr<Link> link = sender.lock();
-    return link && link->is_open();
-  }
-
-  SupervisedNode& node_;
-  std::uint64_t serial_ = 0;
-  std::weak_ptr<Link> owner_;   // The operator of the run with that serial.
-  std::weak_ptr<Link> suitor_;  // The last that asked with none.
-};
 
 void finish_telling(Loop& loop, const HostWard& ward) {
   loop.run_until([&] { return !ward.is_telling(); }, kLinkTimeout);
@@ -142,13 +102,14 @@ ExitStatus supervise_node(NodeRequest request) {
   const Subscription endings = loop.on_signal(SIGCHLD, collect_endings);
   loop.post(collect_endings);
 
-  FaultOrders orders(node);
+  FaultOrders orders(loop, network, cluster.layout(), self, node);
   std::list<std::shared_ptr<Link>> operators;
   const auto tell_if_struck = [&](Link& link) {
     if (node.is_struck()) link.send({});
   };
   const auto obey = [&](const std::weak_ptr<Link>& sender, std::string_view message) {
     orders.obey(sender, message);
+    if (orders.are_abandoned()) return;
     for (const std::shared_ptr<Link>& link : operators) tell_if_struck(*link);
   };
   const Subscription service = network.serve(kService, [&](std::shared_ptr<Link> link) {
@@ -186,10 +147,10 @@ SupervisorLinks::SupervisorLinks(Network& network, const Layout& layout) : layou
   }
 }
 
-void SupervisorLinks::lift_faults(std::optional<RoleKind> only) {
+void SupervisorLinks::lift_faults(const std::set<RoleKind>& except) {
   spared_.clear();
   for (const Node& node : layout_.nodes) {
-    if (only && node.role != *only) spared_.insert(node.name());
+    if (except.contains(node.role)) spared_.insert(node.name());
   }
   claim(kNoSerial);
 }
@@ -210,11 +171,17 @@ void SupervisorLinks::greet(Link& link) const {
   link.send(greeting.SerializeAsString());
 }
 
-bool SupervisorLinks::strike(const Fault& fault, Duration longest) {
+bool SupervisorLinks::strike(const Fault& fault, RunId run, Instant last_deadline,
+                             Instant latest_end) {
+  const auto seconds_to = [](Instant end) {
+    return std::max(to_seconds(end - BootClock::now()), 0.0);
+  };
   wire::FaultOrder order;
   order.set_serial(serial_.value_or(kNoSerial));
   order.set_kind(static_cast<wire::FaultOrder::Kind>(fault.kind));
-  order.set_seconds(std::min(fault.for_s, to_seconds(longest)));
+  order.set_seconds(std::min(fault.for_s, seconds_to(latest_end)));
+  order.set_run(run);
+  order.set_seconds_on_air(seconds_to(last_deadline));
   Link& link = *links_.at(fault.node);
   link.send(order.SerializeAsString());
   return link.is_open();

@@ -10,6 +10,7 @@
 
 #include "cluster/control/supervisor/node_process.h"
 #include "core/base/error.h"
+#include "core/coding/plan.h"
 #include "core/scenario/scenario.h"
 
 namespace layercast::inline control {
@@ -33,14 +34,14 @@ class SupervisorLinks {
   bool is_struck(const Node& node) const { return !serial_ && struck_.contains(node.name()); }
   bool has_met_faults() const { return !struck_.empty() || !held_.empty(); }
   // From now on each that is reached lifts the faults of a run whose operator has gone.
-  void lift_faults(std::optional<RoleKind> only = {});
+  void lift_faults(const std::set<RoleKind>& except = {});
   // Whether the node's supervisor answered that by keeping its fault.
   bool is_held(const Node& node) const;
   // From now on they take faults for the run with this serial, and for no earlier one.
   void claim(std::uint64_t serial);
 
-  // Whether the order could be sent. The fault is lifted after `longest`, if not before.
-  bool strike(const Fault& fault, Duration longest);
+  // Whether the order could be sent. The fault is lifted at `latest_end`, if not before.
+  bool strike(const Fault& fault, RunId run, Instant last_deadline, Instant latest_end);
   // If not, the node's supervisor may have been restarted, or have obeyed another run.
   bool in_touch_since(const std::string& node, Instant since) const;
 
