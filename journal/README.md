@@ -16,7 +16,7 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [The shuffled code](shuffled-code.md) | Sparse rows whose odds depend only on a count: the prototype, the proof and its traps |
 | [Its decoder](shuffled-decoder.md) | A complete solver, what tuning gained and did not, and the roofline |
 | [Cohorts](cohorts.md) | Spreading the phones' work over the segment |
-| [Waves after a late block](late-waves.md) | Two cures that did not work |
+| [Waves after a cut](late-waves.md) | What holds a cohort up, four cures that fell short, and yielding between cohorts |
 | [Decoder](decoder.md) | Peeling, inactivation or elimination, and the model of their cost |
 | [Channel](channel.md) | How a phone's losses are drawn |
 | [SINR](sinr.md) | How a seat's SINR, fading and drift become losses in each mode |

@@ -58,7 +58,7 @@ Where an option has no figure, it was reasoned about and not built.
 | When a slot is overdue | Once it leaves less than a frame's time | After its air time, as before. That costs nothing now, and a block that is late for its opening does. |
 | Misses of a late block | `feed`, up to the share of time lost | All of them, as first built. A block that was 1 ms late then hid any overload. |
 | The margin's clock | The boot clock | The block's, as first built. It steps forwards, and a step would cost a cohort with no fault. |
-| Priority | By the receivers on one core | By all of a host's. Sixteen ran at nice 18, and would get 2% of a core beside any other node. |
+| Priority | By the receivers of [one wave](late-waves.md) on one core | By all of a host's. Sixteen ran at nice 18, and would get 2% of a core beside any other node. |
 
 The head start reaches the verdict. A tower's record of a segment tells of that much earlier a time, so each rule that turns a time into a record
 adds it. Runs of earlier releases have none.
@@ -108,7 +108,7 @@ On all 32 vCPUs, in 970 slots with a spread of 950, forced:
 
 The second row took 332 s of CPU in all its processes, and so did `simulate`. `perf` gave receivers 96%, and etcd 0.5%. Planning, sizing, towers, hosts,
 collectors and the verdict shared 3.4%. So the limit is the phone's own work, at about 40 µs: 32% of all time is the hash, 29% XORs and 10% dense rows.
-A million phones need about 24 µs, which this CPU does not reach. We have no run with the live page open.
+A million phones need about 24 µs, which this CPU does not reach. None of these runs had the live page open.
 
 We had expected other nodes to push a receiver aside for its margin. No cohort that counted took over 34 ms of its 50. The slowest receiver reaches the deadline first, while the median phone
 is done in under half of the time. Two receivers to a core let the kernel even that out, as in [the first million](million.md), and they also use the two spare cores. But they
@@ -155,13 +155,43 @@ each receiver one cohort. The verdict's `latency_ms` counts from the cohort's st
 
 ## Crowds that became smaller
 
-A review on two busy vCPUs, with one run of each, found three scenarios in which `--fit` advises fewer phones than 5ec6ec6 did. The causes are not traced yet.
-`--fit` now takes three fifths of the limit for three quarters, which explains only a fifth off each.
+Where the looks already had a whole segment and the shuffled code gains little, `--fit` advises fewer phones on a small machine than 5ec6ec6 did. These are variants of Kestrel Arena on two vCPUs of a busy
+AMD EPYC with GFNI. The two commits were sized alternately, three times each.
 
-| Scenario | 5ec6ec6 | Now |
+| Scenario | µs a phone, 5ec6ec6 | be1d9364 | Cores for the phones | Advice, 5ec6ec6 | be1d9364 |
+|---|---|---|---|---|---|
+| Segments of 100 ms, 250 slots | 5 | 4 | 1.47, now 1.03 | 21,000 | 13,000 to 15,000 |
+| `corrupt = 0.002`, 1,000 slots | 51 to 54 | 46 to 59 | 1.50, now 1.29 | 20,000 to 22,000 | 13,000 to 16,000 |
+| `scheme = "plain"`, 1,100 slots | 342 to 482 | 367 to 477 | 1.50, now 1.28 | 2,300 to 3,200 | 1,600 to 2,000 |
+| Systematic layers of 29 Mbit/s in all, 4,200 slots | 605 to 790 | 651 to 1,000 | 1.46, now 1.25 | 1,300 to 1,800 | 740 to 1,100 |
+
+A phone costs the same within the noise, except perhaps in the last row. The rest is sizing, by two changes that [each answered real misses](run-sizing.md). `--fit` takes three fifths of the limit for three quarters.
+And the nodes are charged more, which matters little on a large machine.
+
+The machine still carries the old crowds. Forced to 21,000, 20,000, 2,700 and 1,700 phones, two short runs of each missed nothing. But with `plain` the last phone ended at 936 ms of 1,000, and we saw this machine slow by
+1.6 times within a run. So the old advice would not keep to one miss in 100,000, and the constants stay.
+
+The profiles of `simulate`, with planning, show no new cost:
+
+| Scenario | The largest shares now | At 5ec6ec6 |
 |---|---|---|
-| Segments of 100 ms | 28,000 | 12,000 |
-| `corrupt` | 17,000 | 9,300 |
-| Large systematic layers | 2,900 | 1,900 |
+| `corrupt` | Dense products over 40%, copies 10%, the hash 8% | Over 39%, 9%, 9% |
+| `plain` | Dense products over 59%, elimination 3% | Over 60%, 3% |
+| Segments of 100 ms | The hash 15%, planning over 12%, copies 7%, fades 7% | Not profiled |
 
-A deadline of 5 ms on two cores is now refused, and so is one huge plain layer.
+One flipped bit takes a phone out of its batch for every layer, and we took that for the cost of `corrupt`. [Leaving only for the struck layer](cohorts-flips.patch) gained nothing: 100,000 outcomes took 5.2 to 5.7 s for
+4.6 to 5.0 s, and at `corrupt = 0.0003` 5.9 to 6.4 s for 5.8 to 6.7 s. The time goes to dense rows, which no batch shares.
+
+A deadline of 5 ms on two cores is now refused. 5ec6ec6 took 200 phones there, and was `broken`. One huge plain layer is refused as well, as it was by 5ec6ec6 for 100 phones.
+
+## The live page under load
+
+Kestrel Arena ran in 975 slots for 20 segments on the same two vCPUs, with Chromium on others. Each row is one run, and the page ended on the verdict in both.
+
+| Phones | Between two answers | Between two changes of the answer's length, on air | The page's longest task | Missed |
+|---|---|---|---|---|
+| 34,000, by `--fit` | 1.0 to 1.2 s | 1.1 to 2.2 s | 135 ms | 31 of 680,000 |
+| 1,000,000, forced | 1.0 to 1.8 s | 10 s | 96 ms | 90% |
+
+So the page keeps up with a crowd that fits here. The server reuses a judgement for 20 times as long as it took, which would explain the 10 s. The 31 misses are less than one cohort, and
+still over one in 100,000. The machine was not quiet, and we did not trace them.

@@ -176,7 +176,7 @@ dealt evenly over its receivers, and a receiver's crash or stray write reaches o
 | It is slow or stopped | Is left alone. A host never kills a receiver before the run is over. |
 
 Hosts run at nice 5. A host's receivers run so much lower that those on one core together weigh less than it
-does, from nice 6 down to nice 19. So overload costs outcomes before it costs air time.
+does, from nice 6 down to nice 19. Only one wave of them counts, until a receiver [runs out of time](late-waves.md). So overload costs outcomes before it costs air time.
 With hundreds of overloaded receivers to a core, the towers and relays fall behind as well.
 
 ### Starting

@@ -10,8 +10,18 @@ With one receiver to a core they cost nothing.
 
 ## Cause
 
-The block is published after its opening, so every wave that is overdue starts at once. [Two cures](../late-waves.md) did not work.
+After a cut the nodes link up again, and their handshakes take about a core for a quarter of a second. Waves pile up meanwhile, and preempt each other within their cohorts.
+At nice 19 the nodes alone can also starve a cohort for its margin.
+
+## What is mended
+
+Receivers in waves [yield between cohorts, and count one wave in their priority](../late-waves.md). Eight runs in eight then missed nothing.
+
+## What remains
+
+A receiver that once ran out of time, by a pause or by overload, has the low priority for good. One of two such runs missed 48 outcomes in 272,000.
+And a machine that slows after it was sized may have no room for the handshakes.
 
 ## Test
 
-`tests/cases`, case S321.
+`tests/cases`, case S321, which shows the bug only on a machine that slows. `ReceiverPoolTest.AReceiverCountsOneWaveInItsPriorityUntilItRunsOutOfTime` checks the priority.

@@ -1,6 +1,7 @@
 #include "cluster/receiver/receiver.h"
 
 #include <algorithm>
+#include <thread>
 #include <utility>
 
 #include "cluster/receiver/timetable.h"
@@ -29,6 +30,8 @@ Receiver::Receiver(const RunSettings& settings, const PhoneShare& share, RingRea
 bool Receiver::step() {
   const std::uint32_t bell = ring_.bell();
   const std::optional<Duration> rest = work();
+  // Waves that have piled up then change places between cohorts, where no margin is running.
+  if (rest == Duration::zero() && waves_ > 1) std::this_thread::yield();
   if (rest) ring_.sleep(bell, *rest);
   return rest.has_value();
 }
@@ -66,8 +69,10 @@ void Receiver::update_passes(const Schedule& schedule, Instant now) {
          ring_.time_of(first_open, now) >= scenario_.deadline_of(first_open)) {
     ++first_open;
   }
-  std::erase_if(passes_,
-                [&](const Pass& pass) { return pass.is_over() || pass.segment() < first_open; });
+  std::erase_if(passes_, [](const Pass& pass) { return pass.is_over(); });
+  for (; !passes_.empty() && passes_.front().segment() < first_open; passes_.pop_front()) {
+    has_run_out_of_time_ |= ring_.arrived(passes_.front().segment()) >= scenario_.budget;
+  }
 
   next_segment_ = std::max(next_segment_, first_open);
   const std::uint32_t upcoming =

@@ -28,6 +28,9 @@ class Receiver {
   // Works, and then sleeps for that long. Returns false once the run is over.
   bool step();
 
+  // Whether a deadline has ever found it with phones left to play in a published block.
+  bool has_run_out_of_time() const { return has_run_out_of_time_; }
+
   void free_scratch() { player_.free_scratch(); }
 
  private:
@@ -43,6 +46,7 @@ class Receiver {
   Player player_;
   std::deque<Pass> passes_;  // Those that are not over, in the order of their deadlines.
   std::uint32_t next_segment_ = 0;
+  bool has_run_out_of_time_ = false;
 };
 
 }  // namespace layercast::inline receiver

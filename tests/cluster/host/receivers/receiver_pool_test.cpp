@@ -22,9 +22,9 @@ using testing::HasSubstr;
 
 class ReceiverPoolTest : public testing::Test {
  protected:
-  void start() {
+  void start(std::uint32_t hosts_here = 1) {
     write_file(folder / "counts", "oom_kill 0\n");
-    pool.emplace(run.settings, 0, folder / "counts");
+    pool.emplace(run.settings, 0, folder / "counts", hosts_here);
     ASSERT_TRUE(tend_until([&] { return pool->is_ready(); }));
   }
 
@@ -267,6 +267,32 @@ TEST_F(ReceiverPoolTest, ReceiversOnOneCoreTogetherWeighLessThanTheirHost) {
   // Five steps is the fewest that leave three receivers lighter than their host.
   const int lowered = std::min(getpriority(PRIO_PROCESS, 0) + 5, 19);
   EXPECT_TRUE(soon([&] { return getpriority(PRIO_PROCESS, pid) == lowered; }));
+}
+
+TEST_F(ReceiverPoolTest, AReceiverCountsOneWaveInItsPriorityUntilItRunsOutOfTime) {
+  const std::vector<int> cpus = own_cpus();
+  keep_to({cpus.front()});
+  start(1'000'000);  // So many hosts need waves, whatever the margin.
+  keep_to(cpus);
+  const pid_t pid = receivers().at(1);
+  const auto is_lowered_by = [&](int steps) {
+    return getpriority(PRIO_PROCESS, pid) == std::min(getpriority(PRIO_PROCESS, 0) + steps, 19);
+  };
+  const auto rests = [&] { return is_lowered_by(1) && status_of(pid, "State") == "S"; };
+  ASSERT_TRUE(soon(rests));
+  const std::string sleeps = status_of(pid, "voluntary_ctxt_switches");
+  Instant origin = BootClock::now() + 1000h;
+  pool->ring().announce({origin, 0});
+  ASSERT_TRUE(soon([&] { return status_of(pid, "voluntary_ctxt_switches") != sleeps && rests(); }));
+
+  stop_receiver_1();
+  air(0);
+  pool->ring().announce({origin, 1});  // It is sealed.
+  kill(pid, SIGCONT);
+  EXPECT_TRUE(soon([&] {
+    pool->ring().announce({origin -= 1s, 1});  // This wakes it.
+    return is_lowered_by(5);
+  }));
 }
 
 TEST_F(ReceiverPoolTest, TwoHundredReceiversNeedNoMoreThanSixtyFourDescriptors) {
