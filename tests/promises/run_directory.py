@@ -52,6 +52,7 @@ class Settings:
         self.promise: float = scenario["promise"]
         self.plan_ahead: int = scenario["plan_ahead"]
         self.corrupts = any(group.get("corrupt") for group in scenario["group"])
+        self.renditions: bool = scenario.get("video", {}).get("renditions", False)
         self._files = scenario.get("video", {}).get("files")
         layers = 0
         before: dict[str | None, int] = {None: 0}

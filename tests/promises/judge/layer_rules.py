@@ -62,6 +62,8 @@ class LayerSample:
         for claim in self._claims:
             before = self._run.settings.home_of(claim.phone).layers_before
             for layer, decoded in enumerate(self._decode(program, claim), start=1):
+                if self._run.settings.renditions and layer < claim.layer:
+                    continue
                 source = self._run.settings.source_file(claim.segment, layer)
                 if source:
                     is_true = decoded == source.read_bytes()
