@@ -27,7 +27,7 @@ Incarnation Lineage::record(RunId run, IncarnationId id, std::uint32_t first_seg
 
 Incarnation::Previous Lineage::as_previous() const {
   return {progress_->incarnation.id, progress_->next_segment,
-          predecessor_ ? predecessor_->death : Death::kKilled, progress_->fed};
+          predecessor_ ? predecessor_->death : Death::kKilled, progress_->fed, progress_->unsealed};
 }
 
 std::optional<Incarnation> Lineage::enrol(RunId run, std::uint32_t segments, std::uint32_t leeway,
@@ -80,6 +80,7 @@ Incarnation Lineage::begin(RunId run, std::uint32_t first_segment, std::uint32_t
   Incarnation incarnation = record(run, id_, first_segment);
   if (same_run && !enrolled && !(predecessor_ && predecessor_->is_outdated)) {
     incarnation.previous = as_previous();
+    if (sealed > progress_->next_segment) incarnation.previous->unsealed = {};
     incarnation.previous->next_segment = std::max(progress_->next_segment, sealed);
   }
   predecessor_.reset();
@@ -89,6 +90,20 @@ Incarnation Lineage::begin(RunId run, std::uint32_t first_segment, std::uint32_t
 
 void Lineage::advance_to(std::uint32_t next_segment) {
   progress_->next_segment = std::max(progress_->next_segment, next_segment);
+}
+
+void Lineage::owe_batches_before(std::uint32_t segment) {
+  if (segment <= progress_->next_segment) return;
+  Range& unsealed = progress_->unsealed;
+  unsealed = {unsealed.empty() ? progress_->next_segment : unsealed.begin, segment};
+  advance_to(segment);
+}
+
+void Lineage::note_sealed(std::uint32_t segment) {
+  Range& unsealed = progress_->unsealed;
+  unsealed.begin = std::max<std::uint64_t>(unsealed.begin, segment + 1);
+  if (unsealed.begin >= unsealed.end) unsealed = {};
+  advance_to(segment + 1);
 }
 
 void Lineage::note_fed(Range segments) {

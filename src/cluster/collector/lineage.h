@@ -18,6 +18,8 @@ struct IncarnationProgress {
   std::uint32_t next_segment = 0;
   // The latest segments of which the host, in any of its processes, had every slot.
   Range fed;
+  // The segments that it owes, and of which it has saved no batch.
+  Range unsealed;
 
   bool operator==(const IncarnationProgress&) const = default;
 };
@@ -59,6 +61,10 @@ class Lineage {
   // The predecessor got as far as `sealed`, whatever its disk says.
   Incarnation begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed);
   void advance_to(std::uint32_t next_segment);
+  // The same, with their batches yet to come.
+  void owe_batches_before(std::uint32_t segment);
+  // The batch is in the spool, or has been sent without it.
+  void note_sealed(std::uint32_t segment);
   void note_fed(Range segments);
   // See Incarnation::Mark::end. Nothing unless the run is left unfinished.
   std::optional<Incarnation> mark_end() const;

@@ -29,6 +29,8 @@ struct Head {
 };
 
 struct Tail {
+  Range unsealed;
+  std::uint64_t unsealed_checksum = 0;
   // Without a length. Its run is 0 if there is none.
   Head acknowledged;
   // An incarnation whose successor found that memory had run out. The counts end with the boot.
@@ -47,6 +49,10 @@ constexpr std::size_t kFailedAt = kFileBytes - sizeof(IncarnationId);
 
 std::uint64_t checksum_of(Range range) { return ~(range.begin + range.end); }
 
+Range if_sound(Range range, std::uint64_t checksum) {
+  return checksum == checksum_of(range) ? range : Range();
+}
+
 Tail present_tail(const Path& memory_counts) {
   Tail tail{.memory_kills = out_of_memory_kills(memory_counts).value_or(0)};
   static const std::string boot = read_file("/proc/sys/kernel/random/boot_id");
@@ -63,6 +69,8 @@ std::string bytes_of(const std::optional<IncarnationProgress>& progress, Tail ta
   head.length = wrapped.size();
   tail.fed = progress->fed;
   tail.fed_checksum = checksum_of(tail.fed);
+  tail.unsealed = progress->unsealed;
+  tail.unsealed_checksum = checksum_of(tail.unsealed);
   std::memcpy(bytes.data(), &head, sizeof head);
   std::memcpy(bytes.data() + kTailAt, &tail, kFailedAt - kTailAt);
   return bytes.replace(sizeof head, wrapped.size(), wrapped);
@@ -134,10 +142,11 @@ std::optional<Predecessor> read_progress(const Path& file, const Path& memory_co
     const Tail tail = tail_of(bytes);
     const Report record{{head.run, head.host, head.incarnation, kIncarnationRecord},
                         unwrap({head.key(), bytes.substr(sizeof head, head.length)})};
-    return Predecessor{{std::get<Incarnation>(unseal(record)), head.next_segment,
-                        tail.fed_checksum == checksum_of(tail.fed) ? tail.fed : Range()},
-                       death_of(head.incarnation, tail, now),
-                       format_of(record) < kOldestFormatOfTodaysRule};
+    return Predecessor{
+        {std::get<Incarnation>(unseal(record)), head.next_segment,
+         if_sound(tail.fed, tail.fed_checksum), if_sound(tail.unsealed, tail.unsealed_checksum)},
+        death_of(head.incarnation, tail, now),
+        format_of(record) < kOldestFormatOfTodaysRule};
   } catch (const BadInput&) {
     return std::nullopt;
   }
@@ -165,9 +174,9 @@ void ProgressRecord::write(const std::optional<IncarnationProgress>& progress) {
   latest_id_ = progress ? progress->incarnation.id : 0;
   if (latest_ == progress) return;
   // A successor that finds an older `fed` only doubts more, so that is worth no sync.
-  needs_sync_ = needs_sync_ || !latest_ || !progress ||
-                latest_->incarnation != progress->incarnation ||
-                latest_->next_segment != progress->next_segment;
+  needs_sync_ =
+      needs_sync_ || !latest_ || !progress || latest_->incarnation != progress->incarnation ||
+      latest_->next_segment != progress->next_segment || latest_->unsealed != progress->unsealed;
   latest_ = progress;
   flush();
 }

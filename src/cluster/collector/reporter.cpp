@@ -185,6 +185,11 @@ void Reporter::owe_before(std::uint32_t segment) {
   progress_.write(*lineage_.progress());
 }
 
+void Reporter::owe_batches_before(std::uint32_t segment) {
+  lineage_.owe_batches_before(segment);
+  progress_.write(*lineage_.progress());
+}
+
 void Reporter::note_fed(Range segments) {
   lineage_.note_fed(segments);
   progress_.write(*lineage_.progress());
@@ -362,7 +367,9 @@ void Reporter::bypass_spool() {
 // sound disk was never made.
 void Reporter::note_progress(const ReportKey& key) {
   if (key.segment == kIncarnationRecord) return;
-  if (key.incarnation == lineage_.progress()->incarnation.id) owe_before(key.segment + 1);
+  if (key.incarnation != lineage_.progress()->incarnation.id) return;
+  lineage_.note_sealed(key.segment);
+  progress_.write(*lineage_.progress());
 }
 
 void Reporter::give() {

@@ -82,6 +82,8 @@ class Reporter {
   std::uint32_t unsaved_segments() const;
   // A crash shall leave the segments before this one unreported, and no gap.
   void owe_before(std::uint32_t segment);
+  // The same, but those that it has not sealed by then are misses in doubt.
+  void owe_batches_before(std::uint32_t segment);
   // See IncarnationProgress. Once an incarnation has begun.
   void note_fed(Range segments);
   // As ProgressRecord's.

@@ -293,7 +293,7 @@ class Host final : public Role {
                   return std::max(reporter_.next_segment(run_id_), feed_.remembered_progress());
                 },
             .began = std::bind_front(&Host::begin, this, scenario),
-            .owes_before = [this](std::uint32_t segment) { reporter_.owe_before(segment); },
+            .owes_before = [this](std::uint32_t segment) { reporter_.owe_batches_before(segment); },
             .resumed_slowly = std::bind_front(&Reporter::mark_slow_resume, &reporter_),
             .sealed =
                 [this, times = scenario.times()](Batch batch, Instant sent_from) {

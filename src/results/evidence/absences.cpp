@@ -16,6 +16,7 @@ Absences::Absences(const RunSettings& settings, const Holdings& holdings,
     down_.add(gaps.in_doubt);
     down_.add(gaps.unfed);
     down_.add(gaps.unwatched);
+    down_.add(gaps.unsealed);
   }
   for (const Incarnation& record : records) {
     if (record.previous) reached_the_dead_.add(record.previous->fed);

@@ -90,6 +90,14 @@ struct History {
     return unfed.shared_with(RangeSet(gap));
   }
 
+  RangeSet unsealed() const {
+    RangeSet segments;
+    for (const auto& [id, record] : records) {
+      if (record.previous) segments.add(record.previous->unsealed);
+    }
+    return segments;
+  }
+
   // The segments from its first to where a successor says that it ended.
   RangeSet term_of(const Incarnation& record) const {
     std::optional<std::uint32_t> end;
@@ -157,6 +165,8 @@ Gaps gaps_in(const History& history, const Scenario& scenario) {
   gaps.unfed = gaps.down.shared_with(unfed);
   gaps.unwatched = gaps.down.without(unfed).shared_with(history.unwatched);
   gaps.down = gaps.down.without(unfed).without(history.unwatched);
+  gaps.unsealed = gaps.unreported.shared_with(history.unsealed());
+  gaps.unreported = gaps.unreported.without(gaps.unsealed);
   return gaps;
 }
 

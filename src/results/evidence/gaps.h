@@ -37,6 +37,8 @@ struct Gaps {
   // ...or may have sealed them, if its disk was rewound or hung. A parent that would know is gone,
   // or the collectors have lost their reports.
   RangeSet unwatched;
+  // Played, with a phone that had missed or was not done, and cut short before the seal.
+  RangeSet unsealed;
   // All others. A batch may yet come, or may be lost with its disk: see lost_hosts.h.
   RangeSet unreported;
 };

@@ -72,6 +72,8 @@ struct Incarnation {
     Death death = Death::kKilled;
     // A host had every slot of these.
     Range fed;
+    // It owed these, and ended before it had sealed them. So no batch of them will come.
+    Range unsealed;
 
     bool operator==(const Previous&) const = default;
   };
@@ -173,6 +175,7 @@ enum class Doubt : std::uint8_t {
   // The host was lost with its reports, and nothing shows that it was gone by then.
   kLostHost,
   kCollectorsApart,  // It heard all the collectors, and no tower heard any.
+  kUnsealed,         // See Incarnation::Previous::unsealed.
 };
 
 // One host's outcomes for one segment.

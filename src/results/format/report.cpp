@@ -137,13 +137,16 @@ void pack(const Incarnation::Previous& previous, wire::SealedIncarnation::Previo
   sealed.set_death(static_cast<std::uint32_t>(previous.death));
   sealed.set_fed_begin(previous.fed.begin);
   sealed.set_fed_end(previous.fed.end);
+  sealed.set_unsealed_begin(previous.unsealed.begin);
+  sealed.set_unsealed_end(previous.unsealed.end);
 }
 
 Incarnation::Previous unpack(const wire::SealedIncarnation::Previous& sealed) {
   return {sealed.id(),
           sealed.next_segment(),
           up_to(Death::kInDoubt, sealed.death()),
-          {sealed.fed_begin(), sealed.fed_end()}};
+          {sealed.fed_begin(), sealed.fed_end()},
+          {sealed.unsealed_begin(), sealed.unsealed_end()}};
 }
 
 std::string unpack_node_name(const std::string& name) {

@@ -135,6 +135,8 @@ std::string_view lacking_witness(Doubt doubt) {
       return "the host was lost with its last reports, and may still have been there";
     case Doubt::kCollectorsApart:
       return "the host may have been cut off together with all three collectors";
+    case Doubt::kUnsealed:
+      return "some phone was not done, and the host died before it had recorded which";
     case Doubt::kNone:
       break;
   }

@@ -95,6 +95,22 @@ def test_a_kill_before_sealing_hides_no_miss():
     )
 
 
+@fault_case("S481")
+def test_nor_does_it_leave_the_segment_unreported():
+    """As J200. The host's disk is sound, so it must account for every segment."""
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    cluster = LabCluster(2).start()
+    run = cluster.air("run", "--segments=7")
+    cluster.strike(on("host-1", Kind.KILL, 3.12, 3.3), run)
+    run.at(2.5)
+    os.kill(cluster.lab.nodes["host-1"].pids("0")[0], signal.SIGABRT)
+    verdict = run.result()
+    conclude(
+        not verdict["unreported"],
+        f"{verdict['unreported']} unreported; present {verdict['causes']}",
+    )
+
+
 @fault_case("J201")
 def test_a_kill_for_memory_is_not_down_after_a_reboot():
     """The kernel kills a host for lack of memory. The host starts again, cannot reach the feed,

@@ -32,6 +32,24 @@ TEST(Lineage, ItPassesOnOnlyTheLatestStretchOfSegmentsThatCameWhole) {
   EXPECT_EQ(second.begin(1, 9, 0).previous->fed, (Range{3, 7}));
 }
 
+TEST(Lineage, ItPassesOnWhatWasOwedAndNeverSealedUnlessTheDiskIsBehind) {
+  Lineage first(0, std::nullopt);
+  const auto unsealed = [&](std::uint32_t by_its_parents) {
+    return Lineage(0, Predecessor{*first.progress()})
+        .begin(1, 9, by_its_parents)
+        .previous->unsealed;
+  };
+  first.begin(1, 0, 0);
+  first.note_sealed(0);
+  first.owe_batches_before(2);
+  first.owe_batches_before(4);
+  first.note_sealed(1);
+  EXPECT_EQ(unsealed(4), (Range{2, 4}));
+  EXPECT_TRUE(unsealed(5).empty());
+  first.note_sealed(3);
+  EXPECT_TRUE(unsealed(4).empty());
+}
+
 TEST(Lineage, ALaterRunClosesAnUnfinishedOneButNotAfterAMark) {
   const std::optional<Incarnation> closing = Lineage(0, kDead).enrol(2, 50, 2);
   ASSERT_TRUE(closing);
@@ -112,6 +130,19 @@ TEST(ProgressRecord, TellsHowItsProcessEnded) {
   EXPECT_EQ(death(), Death::kInDoubt);
   record.note_failure();
   EXPECT_EQ(death(), Death::kFailed);
+}
+
+TEST(ProgressRecord, KeepsWhatWasNeverSealed) {
+  const TemporaryDirectory folder;
+  Loop loop;
+  const Subscription look_again = loop.every(std::chrono::milliseconds(10), [] {});
+  ProgressRecord record(loop, folder / "progress");
+  IncarnationProgress progress = kDead.progress;
+  progress.unsealed = {4, 6};
+  record.write(progress);
+  ASSERT_TRUE(
+      loop.run_until([&] { return read_progress(folder / "progress").has_value(); }, kPatience));
+  EXPECT_EQ(read_progress(folder / "progress")->progress, progress);
 }
 
 TEST(ProgressRecord, ASuccessorKeepsTheDoubtOfMemoryBeyondTheKernelsCount) {

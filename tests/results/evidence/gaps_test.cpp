@@ -46,6 +46,14 @@ TEST_F(GapsTest, BatchesThatWereSealedButHaveNotArrivedAreUnreported) {
   EXPECT_EQ(gaps().down, RangeSet({5, 8}));
 }
 
+TEST_F(GapsTest, ButNobodyWaitsForOneThatWasNeverSealed) {
+  ran(1, {0, 3});
+  ran(2, {8, 20}, {{.id = 1, .next_segment = 5, .unsealed = {4, 5}}});
+  EXPECT_EQ(gaps().unreported, RangeSet({3, 4}));
+  EXPECT_EQ(gaps().unsealed, RangeSet({4, 5}));
+  EXPECT_EQ(gaps().down, RangeSet({5, 8}));
+}
+
 TEST_F(GapsTest, AnEmptyDiskExplainsNothing) {
   ran(1, {0, 5});
   ran(2, {8, 20});
