@@ -63,7 +63,8 @@ function struckByEvents(report, groups) {
   const outside = d3.min(groups.flatMap((group) => group.outside_events?.share ?? []));
   return {
     why: ["Extra ", term("loss"), events.some(({ corrupt }) => corrupt > 0) ? " or corruption" : "",
-      " that the planner was not told of: ",
+      events.some(({ planned }) => planned) ? " that the plan could not repair: "
+        : " that the planner was not told of: ",
       ...listed(events.map((event) => link("events", `${eventName(report, event).toLowerCase()} ` +
         `(${span(event)})`)), MOST_NAMED),
       outside === undefined ? "." : `. At other times they reached ${percent(outside)}` +
