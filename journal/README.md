@@ -107,6 +107,7 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [The last check of 0.5](final-check-0.5.md) | Nothing: [the promises](final-check/promises.md), checked from outside for the [cluster](final-check/cluster.md), the [planner and files](final-check/planner-and-files.md) and [operations](final-check/operations.md), and the [original scripts](final-check/original-scripts.md) of earlier bugs |
 | [Speed of 0.4](speed-0.4.md) | Nothing: every run against 0.3.0 |
 | [Costs of 0.5](costs-0.5.md) | Nothing: what the fixes cost in time and slots, against 0.4.0 |
+| [Installing 0.6.0](release-0.6.md) | Nothing: the package, an install from git, the runs of every release, and a first use of the manual |
 | [The manual](manual.md) | What it leaves out, and how tests read it |
 | [Build](build.md) | How the build and the CI fit two cores |
 | [Speed](performance-0.2.0.md) and [scale](scale-0.2.0.md) as of 0.2.0 | Nothing: the logs of that release |

@@ -15,6 +15,8 @@ figures of an earlier release, which no test read.
 | **Write again from the reader's questions** | Chosen. `wc` counts 16,500 words, with tables' bars and commands, and 4,700 of internals. |
 
 The aim was 12,000 words, and was missed. Keys, options, JSON fields and limits alone take about 7,000.
+A second pass, in 5437826 and 2ac75ef, cut what was said twice or that a message or a metric's help says. That was only about 650 words,
+and the page on streams added as many. Even that went too far: d920ad2 had to restore three promises.
 
 A rare case that a message names is left to that message. The exact rules and the earlier measurements went to the ends of this
 journal's pages, beside their reasons. Nothing keeps those in step with the code.
