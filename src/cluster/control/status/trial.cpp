@@ -87,8 +87,8 @@ MachineSpeed time_machine(const Scenario& scenario, const TimingOrder& order,
                           std::optional<double> last_cores) {
   std::optional<double> known_cores;
   if (order.beside_a_run) known_cores = last_cores.value_or(this_machine().cores);
-  const MachineSpeed speed = measure_speed(scenario, parse_plan(order.plan), order.phones,
-                                           std::max(order.receivers, 1U), known_cores);
+  MachineSpeed speed = measure_speed(scenario, parse_plan(order.plan), order.phones,
+                                     std::max(order.receivers, 1U), known_cores);
   spdlog::info("this machine gives {:.2f} cores, and a phone needs {:.1f} millionths of one",
                speed.cores, speed.phone.cores * 1e6);
   return speed;
