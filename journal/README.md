@@ -105,6 +105,7 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [Quick planted bugs](quick-planted-bugs.md) | A unit test that each planted bug must fail |
 | [The check of 0.4](cluster-check-0.4.md) | Nothing: the fault schedules and a whole match, checked from outside on one machine |
 | [The last check of 0.5](final-check-0.5.md) | Nothing: [the promises](final-check/promises.md), checked from outside for the [cluster](final-check/cluster.md), the [planner and files](final-check/planner-and-files.md) and [operations](final-check/operations.md), and the [original scripts](final-check/original-scripts.md) of earlier bugs |
+| [The promises of 0.6](promise-check-0.6.md) | Nothing: the manual's promises, checked from outside under load |
 | [Speed of 0.4](speed-0.4.md) | Nothing: every run against 0.3.0 |
 | [Costs of 0.5](costs-0.5.md) | Nothing: what the fixes cost in time and slots, against 0.4.0 |
 | [Installing 0.6.0](release-0.6.md) | Nothing: the package, an install from git, the runs of every release, and a first use of the manual |
