@@ -11,6 +11,9 @@
 namespace layercast::inline control {
 namespace {
 
+// A thousand links can take longer to open than any one may. A lull so long ends the wait for them.
+constexpr Duration kLull = std::chrono::seconds(2);
+
 // A store that does not answer shows in its members and the towers.
 std::string why_crowded(StoreClient& store) {
   try {
@@ -64,7 +67,14 @@ Health check_health(const ClusterDirectory& cluster, std::uint32_t hosts_needed)
   const auto has_heard_all = [&] {
     return has_asked_store && std::ranges::all_of(monitor.nodes(), &NodeState::reachable);
   };
-  loop.run_until(has_heard_all, kLinkTimeout);
+  const auto never_heard = [&] {
+    return std::ranges::count(monitor.nodes(), 0U, &NodeState::start);
+  };
+  loop.run_until(has_heard_all, kLinkTimeout - kLull);
+  for (auto before = std::ssize(monitor.nodes()) + 1; never_heard() < before;) {
+    before = never_heard();
+    loop.run_until(has_heard_all, kLull);
+  }
   store.cancel();
 
   Health health{monitor.nodes(), obstacles_among(monitor.nodes(), hosts_needed)};

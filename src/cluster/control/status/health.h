@@ -23,7 +23,8 @@ struct Health {
   std::vector<std::string> obstacles;
 };
 
-// Asks all nodes at once, and gives them kLinkTimeout. It changes nothing.
+// Asks all nodes at once, and gives them kLinkTimeout, or longer while first answers still come. It
+// changes nothing.
 Health check_health(const ClusterDirectory& cluster, std::uint32_t hosts_needed);
 
 }  // namespace layercast::inline control
