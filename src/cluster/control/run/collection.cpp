@@ -6,6 +6,7 @@
 
 #include "cluster/collector/retention.h"
 #include "cluster/control/run/kept_runs.h"
+#include "cluster/control/run/pace.h"
 #include "os/machine.h"
 #include "results/evidence/gaps.h"
 #include "results/evidence/host_clocks.h"
@@ -233,6 +234,8 @@ Copy Collection::await_reports(Instant due, Instant end, const StopRequest& stop
   Copy copy;
   Patience patience(mirror_, end);
   Instant next_inquiry = due + kWaitForTheLost;
+  // A look reads all the hosts' records, and meanwhile no report arrives.
+  Pace looks;
   while (!loop_.run_until([&] { return stop.made(); }, kPoll)) {
     const bool is_last_look = patience.has_run_out();
     if (!mirror_.is_open()) {
@@ -240,6 +243,8 @@ Copy Collection::await_reports(Instant due, Instant end, const StopRequest& stop
       if (is_last_look) break;
       continue;
     }
+    const Instant began = BootClock::now();
+    if (!is_last_look && !looks.is_due(began)) continue;
     if (!reports) reports.emplace(run_.outcomes_file(), ReportStore::Access::kReadOnly);
     const auto before = std::exchange(owed, unreported_segments(*reports, run_.settings()));
     const bool has_all = mirror_.has_all();
@@ -268,6 +273,7 @@ Copy Collection::await_reports(Instant due, Instant end, const StopRequest& stop
     }
     if (acknowledged && now - last_hope > kWaitInVain) break;
     if (now - due > kUsualWait) progress(kTask, hosts - owed.size(), hosts);
+    looks.note_job(began, BootClock::now());
   }
   progress(kTask, hosts, hosts);
   return copy;
