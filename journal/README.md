@@ -108,6 +108,7 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [The promises of 0.6](promise-check-0.6.md) | Nothing: the manual's promises, checked from outside under load |
 | [Speed of 0.4](speed-0.4.md) | Nothing: every run against 0.3.0 |
 | [Costs of 0.5](costs-0.5.md) | Nothing: what the fixes cost in time and slots, against 0.4.0 |
+| [Speed of 0.6](speed-0.6.md) | Nothing: planning, budgets and phones, against 0.5.0 and the first version |
 | [Installing 0.6.0](release-0.6.md) | Nothing: the package, an install from git, the runs of every release, and a first use of the manual |
 | [The manual](manual.md) | What it leaves out, and how tests read it |
 | [Build](build.md) | How the build and the CI fit two cores |

@@ -20,7 +20,10 @@ one for 0d2a3c54 and one for d920ad2a. *Zen 5* is an AMD EPYC of family 26 with 
 | Phones without GFNI, the mean of five works | 5 times as fast | 4.2 | Missed |
 | Football without GFNI | 14 | 13.8 | Missed, by less than the runs differ |
 | Cost of four times the bitrate, against our own | At most 5.6 times | 3.8 | Met |
-@GFNI_GOALS@
+| Phones with GFNI, the mean, on a busy machine | 3 times as fast | 2.4 | Missed |
+| Football, likewise | 6 | 6.6 | Met, though one pair gave 5.6 |
+| Kestrel Arena against ISA-L, likewise | 6 | 4.2 | Missed |
+| The tight cell against ISA-L, likewise | 4 | 2.2 | Missed |
 
 The search for [cliffs](shuffled-decoder.md#against-050) was not repeated.
 
@@ -51,9 +54,9 @@ The others had all 32.
 
 ## Budgets
 
-`min_budget`. The same spread is three quarters of the deadline, given to both programs. That column is of 200039d3, a draft of c6411870.
+`min_budget`. The same spread is three quarters of the deadline, given to both programs. Ours are of 07355810.
 
-| Scenario | 5ec6ec6 | At the same spread | By default, at 0d2a3c54 |
+| Scenario | 5ec6ec6 | At the same spread | By default |
 |---|---|---|---|
 | kestrel-arena, half-time | 1,022 | 1,022 | 965 |
 | tight-cell | 725 | 725 | 716 |
@@ -71,7 +74,15 @@ The others had all 32.
 
 5ec6ec6 has no answer for lte-stadium or three-cameras, which need 253 and 1,370 slots.
 
-Our first try showed growth of up to 36%. It gave the new program the `spread_ms` of the old plan. But that is the spread for the scenario's own
+The planned mean bitrates, with a spread of 750 ms in both:
+
+| | Kestrel Arena | Tight cell | Measured venue | Capped ladder | Football |
+|---|---|---|---|---|---|
+| Slots, and segments | 1,028, 30 | 729, 30 | 317, 30 | 1,192, 100 | 2,058, 100 |
+| 5ec6ec6, kbit/s | 3,581.6 | 3,128.1 | 1,155.4 | 3,909.6 | 4,112.6 |
+| 07355810 | 3,585.9 | 3,124.7 | 1,155.4 | 3,909.7 | 4,112.2 |
+
+Our first try at the budgets showed growth of up to 36%. It gave the new program the `spread_ms` of the old plan. But that is the spread for the scenario's own
 budget, 50 ms in Kestrel Arena, and not for the smallest.
 
 ## Phones without GFNI
@@ -107,11 +118,30 @@ Nothing that we can measure. 0c01c525 is the last commit without [them](streams.
 
 ## Phones with GFNI
 
-@GFNI@
+The same budgets on Zen 5, with 60,000 and 240,000 outcomes. The works had eight of its 32 vCPUs to themselves, but **its load average was 37 to 40**.
+Every verdict was `kept`.
+
+| Work | 5ec6ec6, or ISA-L | 07355810 | Speed-up | Worst pair |
+|---|---|---|---|---|
+| Kestrel Arena | 30.4, 36.6, 40.3 | 27.7, 26.6, 24.6 | 1.4 | 1.1 |
+| Tight cell | 26.9, 25.8, 30.5 | 23.5, 29.6, 29.6 | 0.9 | 0.9 |
+| Measured venue | 13.5, 10.4, 14.5 | 3.9, 4.3, 4.3 | 3.1 | 2.4 |
+| Capped ladder | 86.4, 89.3, 78.7 | 25.2, 24.1, 25.8 | 3.4 | 3.1 |
+| Football | 116.9, 118.7, 120.4 | 21.0, 17.8, 17.9 | 6.6 | 5.6 |
+| Geometric mean | 40.7, 40.1, 44.2 | 16.8, 17.1, 17.1 | 2.4 | 2.4 |
+| Kestrel Arena, against ISA-L 2.32 | 94.8, 114.0, 112.5 | 27.7, 26.6, 24.6 | 4.2 | 3.4 |
+| Tight cell, against ISA-L 2.32 | 69.3, 65.0, 63.9 | 23.5, 29.6, 29.6 | 2.2 | 2.2 |
+
+- ISA-L's time is decoding alone, at each group's mean loss, for the layers that our phones reached. Ours includes the channel, the hash and storing.
+  It is also a median of 1,001 decodes where ours is a sum, which may favour it on a busy machine.
+- No pair reaches the goal for the mean, or either goal against ISA-L. We took no new profile.
+- The tight cell is no faster than in 0.5.0, and may be slower.
+- An earlier try got no verdict from 5ec6ec6 on the venue. We get the same if we give it today's file and the old file's 298 slots: it refuses, since it needs 315.
+  That try's script is lost, so this is only the likely cause.
 
 ## Against the first version
 
-88d8a97 has no spread, traces or varying sizes, so it ran four steady examples, on Zen 3.
+88d8a97 has no spread. It ran the four examples of [its own page](baseline.md), on Zen 3. We did not try it on traces or ladders.
 
 | | Kestrel Arena | Tight cell | Same average | Long fades |
 |---|---|---|---|---|
