@@ -16,6 +16,7 @@ OPEN = {
     "S321",
     "S410",
     "S462",
+    "S553",
 }
 
 # Bugs that were found twice: the later ID, and the first.
