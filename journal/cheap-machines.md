@@ -48,6 +48,15 @@ So no zone was cut, and the lab ended the run after its last fault, at segment 2
 Until then 115,000 phones played on 190 hosts, through the losses, the replacements and the tower's move. The machine was about 35% busy.
 Of 30.8 million present outcomes none was `missed`, 0.23% were in doubt, and the slowest cohort took 136 ms. The worst group stood at 99.48%. Nothing was compared with `simulate`.
 
+Both kinds then passed, on 24 cores while other work had the rest. The recount agreed, and no rule was violated.
+
+| Program | Feed | Phones | Verdict | After the last deadline | In doubt | Held to `simulate` | The worst group's misses |
+|---|---|---|---|---|---|---|---|
+| be1d936 | Sound | 75,000 | `kept` | 7.4 s | 0.15% | 20,736,691 outcomes | 0.28 to 0.40% |
+| 8697ed1 | Failing | 70,000 | `broken` | 7.8 s | 0.16% | 18,549,119 outcomes | 3.3 to 3.7% |
+
+The second was started twice. We ended its first start at segment 0, having put other work on its cores by mistake.
+
 ## The rules in detail, as of 0.6.0
 
 ### A match on cheap machines

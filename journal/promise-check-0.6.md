@@ -99,9 +99,22 @@ With the fix, and no such help:
 | 6a54aa19 | `lost` | 8301 | 17,400 | 61 | `incomplete` | 98.50% | **B6 in doubt**, and all else held |
 | 6a54aa19 | `streams` | 8301 | 27,000 | 56 | `kept` | 99.77% | Held |
 
+After the last fixes, an author of the code repeated the checker's script unchanged, with new seeds:
+
+| Commit | Drill | Seed | Phones | Faults | Verdict | Lowest share | Result |
+|---|---|---|---|---|---|---|---|
+| 8697ed13 | `arena` | 41642 | 20,400 | 45 | `kept` | 99.56% | Held |
+| 8697ed13 | `streams` | 41642 | 18,600 | 51 | `kept` | 99.76% | Held |
+| 8697ed13 | `lost` | 41642 | 13,200 | 65 | `incomplete` | 97.42% | **B6 in doubt**, and all else held |
+| 8697ed13 | `video` | 38353 | 28,200 | 27 | `kept` | 99.87% | Held |
+| 8697ed13 | `lte-streams` | 38353 | 17,400 | 43 | `kept` | 99.94% | Held |
+| 8697ed13 | `reckless` | 38353 | 21,000 | 19 | `broken` | 87.83% | Held |
+| 8697ed13 | `lte` | 27098 | 17,400 | 45 | `kept` | 99.75% | Held |
+| 8697ed13 | `lossy` | 27098 | 24,000 | 38 | `kept` | 99.79% | Held |
+
 ## The recount
 
-These are the sums of the last two tables.
+These are the sums of the second and third tables.
 
 | Row | Evidence |
 |---|---|
@@ -127,7 +140,6 @@ A copy of one record was spoilt in eight ways. The recount then failed B1, B3, B
 
 ## Not checked
 
-- Any commit after 6a54aa19.
 - Separate machines, frozen clocks, a whole match, B15 and B16. No run came near the full crowd that `run` advises.
 - The planner, the files, the library, the pages and the package: D41 to D55 and D66 to D80, beyond the two tries above. B14 got one simulation, of `same-average.toml` with
   seed 8109. At the smallest budget its groups had 99.54% and 99.61%, and a plan that ignores bursts left one at 78.87%.
