@@ -5,8 +5,8 @@
 #include <set>
 
 #include "cluster/collector/retention.h"
+#include "cluster/control/run/duty_cycle.h"
 #include "cluster/control/run/kept_runs.h"
-#include "cluster/control/run/pace.h"
 #include "os/machine.h"
 #include "results/evidence/gaps.h"
 #include "results/evidence/host_clocks.h"
@@ -235,7 +235,7 @@ Copy Collection::await_reports(Instant due, Instant end, const StopRequest& stop
   Patience patience(mirror_, end);
   Instant next_inquiry = due + kWaitForTheLost;
   // A look reads all the hosts' records, and meanwhile no report arrives.
-  Pace looks;
+  DutyCycle looks;
   while (!loop_.run_until([&] { return stop.made(); }, kPoll)) {
     const bool is_last_look = patience.has_run_out();
     if (!mirror_.is_open()) {
