@@ -119,7 +119,8 @@ The first pair has 60,000 and 400,000 outcomes, and the second 200,000 and 1,000
 ### With GFNI
 
 [Three alternating runs of 07355810](speed-0.6.md#phones-with-gfni) on a busy Zen 5 make the mean 2.4 times as fast as 5ec6ec6, for a goal of 3, and football 6.6 times, for a goal of 6.
-Kestrel Arena is 4.2 times as fast as ISA-L 2.32, and the tight cell 2.2 times, for goals of 6 and 4. **So only football meets its goal.**
+Kestrel Arena is 4.2 times as fast as ISA-L 2.32, and the tight cell 2.2 times, for goals of 6 and 4. So only football meets its goal there.
+**[On a quiet machine](speed-0.6.md#on-a-quiet-machine) none does.** That page has the profiles.
 
 An earlier try looked better. It was one run of each at 0f2c5f4 on Zen 5, side by side. That machine was not steady: within a minute, one program took both 17.6 and 27.9. So these neither prove nor refute a goal.
 

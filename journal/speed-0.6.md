@@ -20,10 +20,10 @@ one for 0d2a3c54 and one for d920ad2a. *Zen 5* is an AMD EPYC of family 26 with 
 | Phones without GFNI, the mean of five works | 5 times as fast | 4.2 | Missed |
 | Football without GFNI | 14 | 13.8 | Missed, by less than the runs differ |
 | Cost of four times the bitrate, against our own | At most 5.6 times | 3.8 | Met |
-| Phones with GFNI, the mean, on a busy machine | 3 times as fast | 2.4 | Missed |
-| Football, likewise | 6 | 6.6 | Met, though one pair gave 5.6 |
-| Kestrel Arena against ISA-L, likewise | 6 | 4.2 | Missed |
-| The tight cell against ISA-L, likewise | 4 | 2.2 | Missed |
+| Phones with GFNI, the mean, on a busy and on a quiet machine | 3 times as fast | 2.4 and 2.5 | Missed |
+| Football, likewise | 6 | 6.6 and 4.6 | Met only on the busy one |
+| Kestrel Arena against ISA-L, likewise | 6 | 4.2 and 4.1 | Missed |
+| The tight cell against ISA-L, likewise | 4 | 2.2 and 2.5 | Missed |
 
 The search for [cliffs](shuffled-decoder.md#against-050) was not repeated.
 
@@ -134,10 +134,35 @@ Every verdict was `kept`.
 
 - ISA-L's time is decoding alone, at each group's mean loss, for the layers that our phones reached. Ours includes the channel, the hash and storing.
   It is also a median of 1,001 decodes where ours is a sum, which may favour it on a busy machine.
-- No pair reaches the goal for the mean, or either goal against ISA-L. We took no new profile.
+- No pair reaches the goal for the mean, or either goal against ISA-L.
 - The tight cell is no faster than in 0.5.0, and may be slower.
 - An earlier try got no verdict from 5ec6ec6 on the venue. We get the same if we give it today's file and the old file's 298 slots: it refuses, since it needs 315.
   That try's script is lost, so this is only the likely cause.
+
+### On a quiet machine
+
+The same again, with at most three other cores at work. Other tenants still share its physical cores, so our own times vary by half.
+
+| Work | 5ec6ec6, or ISA-L | 8697ed13 | Speed-up | Worst pair |
+|---|---|---|---|---|
+| Kestrel Arena | 26.4, 28.1, 27.0 | 12.6, 18.9, 19.4 | 1.4 | 1.4 |
+| Tight cell | 19.0, 21.4, 18.9 | 21.8, 25.4, 19.3 | **0.9** | 0.8 |
+| Measured venue | 10.4, 12.9, 8.8 | 2.8, 3.4, 2.9 | 3.6 | 3.0 |
+| Capped ladder | 62.2, 64.8, 61.5 | 14.3, 16.9, 12.6 | 4.3 | 3.8 |
+| Football | 85.5, 81.0, 77.6 | 17.6, 18.3, 11.6 | 4.6 | 4.4 |
+| Kestrel Arena, against ISA-L 2.32 | 62.4, 91.7, 78.3 | 12.6, 18.9, 19.4 | 4.1 | 4.0 |
+| Tight cell, against ISA-L 2.32 | 46.1, 55.5, 56.3 | 21.8, 25.4, 19.3 | 2.5 | 2.1 |
+
+The tight cell is slower than in 0.5.0 in every pair. These are the 22 dearest functions of one profile each, over 1,200,000 outcomes at 18.3 µs with planning:
+
+| Share of the time | Hashing | XOR rows | Copying | Solving and writing programs | Dense rows | The channel, and finding packets |
+|---|---|---|---|---|---|---|
+| Kestrel Arena | 24% | 26% | 5% | 13% | 9% | 5% |
+| Tight cell | 20% | 33% | 1% | 18% | 7% | 6% |
+
+The first three are the loops of [the roofline](shuffled-decoder.md#the-roofline), and take 10 µs in both. The goals against ISA-L allow 13 and 14 µs in all.
+So they need everything else to cost half or less of its 8 µs, and no function there has over 5% of the time.
+The tight cell's phones get fewer bytes than Kestrel Arena's, but spend more on rows and solving. We would look first for a code with fewer terms there.
 
 ## Against the first version
 
