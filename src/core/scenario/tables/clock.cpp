@@ -217,6 +217,27 @@ class ClockColumn {
     if (!has_other_receivers_) add_places(added);
   }
 
+  // By its cells, its heading, or the size of a time since 1970. In seconds, that is a counter's
+  // too.
+  std::vector<double> stated_units() const {
+    constexpr double kYear2001Ms = 1e12, kYear2096Ms = 4e12;
+    if (!times_.units_ms.empty()) return times_.units_ms;
+    if (const std::optional<double> unit_ms = stated_unit_ms(table_, column_)) return {*unit_ms};
+    for (const double unit_ms : {1.0, 1e-3, 1e-6}) {
+      const double since_ms = times_.values[ticks_.front().row] * unit_ms;
+      if (since_ms > kYear2001Ms && since_ms < kYear2096Ms) return {unit_ms};
+    }
+    return {};
+  }
+
+  // Such as RTP's, which has 90 to a millisecond for video, and 8, 16 or 48 for sound.
+  bool counts_own_ticks(double step) const {
+    const auto fits = [&](int rate) {
+      return std::abs(step / (rate * options_.interval_ms) - 1) < 0.1;
+    };
+    return heading_has("rtp|tick") || std::ranges::any_of(std::array{8, 16, 48, 90}, fits);
+  }
+
   // Sets `interval_`. False if the column is no clock.
   bool find_unit() {
     const double span = ticks_.back().place - ticks_.front().place;
@@ -228,9 +249,14 @@ class ClockColumn {
     clock_.counts = 4 * ones >= 3 * (ticks_.size() - 1) || (is_named_ && even == 1);
     if (!(usual > 0)) return false;
 
-    std::vector<double> units = times_.units_ms;
-    if (units.empty() && heading_has(R"(\b(ms|msecs?|millis\w*)\b)")) units = {1};
+    std::vector<double> units = stated_units();
     const bool has_unit = !units.empty();
+    // Whatever its name, an even column is a time if it has a time's unit. Beside sizes, so is one
+    // that steps by a fraction, or that bounds the rows.
+    const bool times_segments = options_.format == TraceFormat::kSegments &&
+                                (std::abs(even - std::round(even)) > even / 100 ||
+                                 (!clock_.counts && heading_has(R"(^(start|begin|end)\W*$)")));
+    if (even > 0 && (has_unit || times_segments)) is_time_ = is_named_ = true;
     if (!has_unit) units = {1000, 1, 1e-3, 1e-6, 86'400'000};
     const bool is_counter = !is_time_ && (heading_has("seq") || (clock_.counts && even > 0));
     const double slack = is_time_ || options_.skips ? kFarOff : 1.05;
@@ -254,6 +280,13 @@ class ClockColumn {
           unit_ms > 0 && (are_whole_ || (even == 0 && own > interval_ && !is_numbered()));
       interval_ = std::min(interval_, own);  // Of the clock and the interval, the slower holds.
       if (clock_.is_time) return true;
+      if (unit_ms == 0 && !are_whole_ && !options_.skips && !clock_.counts &&
+          !counts_own_ticks(own)) {
+        refuse(fmt::format(
+            "steps by {:.4g}, which is not the {} ms of `{}` in s, ms, µs or ns. Correct that", own,
+            to_text(options_.interval_ms),
+            options_.format == TraceFormat::kSegments ? "segment_ms" : "interval_ms"));
+      }
       if (unit_ms > 0 && !is_vouched_for(table_, column_, options_)) {
         refuse(
             options_.format == TraceFormat::kSegments
@@ -474,8 +507,8 @@ class ClockColumn {
   const TraceOptions& options_;
   const bool are_whole_;
   const std::size_t width_ = columns_of_time(table_, column_);
-  const bool is_time_ = is_named_as_time(table_, column_);
-  const bool is_named_ = is_time_ || options_.skips || heading_has("seq");
+  bool is_time_ = is_named_as_time(table_, column_);
+  bool is_named_ = is_time_ || options_.skips || heading_has("seq");
   std::span<const Join::Reading> earlier_;
   std::vector<LeftOut> left_out_;
   bool has_other_receivers_ = false;
@@ -545,6 +578,21 @@ bool is_named_as_time(const Table& table, std::size_t column) {
   const std::string_view cell = table.cell(table.rows.size() / 2, column);
   return mentions(cell, R"((^|[ t\[])\d\d?:\d\d|^[12]\d{9}[.,]\d+$)") ||
          mentions(table.headings[column], kTimeHeading);
+}
+
+std::optional<double> stated_unit_ms(const Table& table, std::size_t column) {
+  constexpr std::array<std::pair<const char*, double>, 4> kUnits{
+      {{R"(\b(ms|msecs?|millis\w*)\b)", 1},
+       {R"((\bu|µ|μ)s(ecs?)?\b|\bmicros)", 1e-3},
+       {R"(\b(ns|nsecs?|nanos\w*)\b)", 1e-6},
+       {R"(\b(s|secs?|seconds?)\b)", 1000}}};
+  const std::string label = table.label(column);
+  // After a bar, a unit belongs to a time as in t/ms, or to a rate.
+  if (mentions(label, R"(/|\bper\b)") && !mentions(label, R"(^t\b|time)")) return std::nullopt;
+  for (const auto& [pattern, unit_ms] : kUnits) {
+    if (mentions(label, pattern)) return unit_ms;
+  }
+  return std::nullopt;
 }
 
 std::optional<RowClock> read_clock(const Table& table, std::span<const PlacedRow> rows, double end,

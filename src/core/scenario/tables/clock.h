@@ -38,6 +38,9 @@ struct RowClock {
 // By its heading, or by cells with colons or with seconds since 1970 and a fraction.
 bool is_named_as_time(const Table& table, std::size_t column);
 
+// The unit of time that its heading or the row of units gives, in ms.
+std::optional<double> stated_unit_ms(const Table& table, std::size_t column);
+
 // The column of `skips`, or else the unread one that has most to say. `end` is the place after the
 // last row. Refuses a time that cannot be read, goes back or is at odds with the interval.
 // A time that `where` vouches for, or one beside numbers that show the `skips`, only gives lengths.

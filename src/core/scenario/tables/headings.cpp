@@ -8,9 +8,7 @@
 #include "core/scenario/tables/table.h"
 
 namespace layercast::inline scenario {
-namespace {
 
-// Enough to know a line by, and the table's own parser has the last word on quotes.
 std::vector<std::string_view> cells_of(std::string_view line, char separator) {
   std::vector<std::string_view> cells;
   bool quoted = false;
@@ -25,11 +23,18 @@ std::vector<std::string_view> cells_of(std::string_view line, char separator) {
   return cells;
 }
 
-}  // namespace
+std::string bare_number(std::string_view cell) {
+  constexpr std::string_view kMinus = "\u2212";
+  std::string number = lower_case(cell.substr(cell.starts_with('+') && !cell.starts_with("+-")));
+  if (number.starts_with(kMinus)) number.replace(0, kMinus.size(), "-");
+  if (number.ends_with("db")) number.resize(number.size() - 2);
+  return std::string(trimmed(number));
+}
 
 bool is_value(std::string_view cell) {
   if (cell.empty() || cell.front() == ',' || cell.back() == ',') return false;
-  return cell.find_first_not_of("0123456789.,") == cell.npos || std::isfinite(value_of(cell));
+  return cell.find_first_not_of("0123456789.,") == cell.npos ||
+         std::isfinite(value_of(bare_number(cell)));
 }
 
 bool is_broken_value(std::string_view cell) {
@@ -39,6 +44,10 @@ bool is_broken_value(std::string_view cell) {
                         R"(|#(n/a|n[/.]?[vd]|[a-z/0]+[!?])|missing|error|timeout)"
                         R"(|(０|１|２|３|４|５|６|７|８|９)+)"
                         R"(|[[:punct:]]*\d[\d.,]*[[:punct:]]*|\d+[ol]\d*)$)");
+}
+
+bool is_word(std::string_view cell) {
+  return !cell.empty() && !is_value(cell) && !is_broken_value(cell);
 }
 
 bool is_unit(std::string_view cell) {
@@ -110,28 +119,46 @@ std::optional<HeadingLine> find_heading_line(std::string_view text,
   }
   if (candidates.empty() || values.empty()) return std::nullopt;
 
-  const auto [number, line] = candidates.back();
-  // The mark of a comment may also be the heading of the rows' numbers.
-  const bool is_own_cell = line.size() > 1 && kSeparators.find(line[1]) != line.npos;
-  for (const std::size_t begin : {std::size_t{is_comment(line)}, std::size_t{0}}) {
-    if (begin == 0 && is_comment(line) && !is_own_cell) break;
-    HeadingLine found{number, begin, {}};
-    for (const char separator : kSeparators) {
-      const auto cells = cells_of(line.substr(begin), separator);
-      const std::size_t width = cells_of(values, separator).size();
-      const bool must_be_alike = separator == ' ' || is_comment(line);
-      const bool fits = must_be_alike ? cells.size() == width : cells.size() == 1 || width > 1;
-      const bool keeps_mark = begin == 1 && line[1] == separator && separator != ' ';
-      if (fits && !keeps_mark && std::ranges::any_of(cells, is_named))
-        found.separators += separator;
+  const auto as_headings = [&](std::size_t number,
+                               std::string_view line) -> std::optional<HeadingLine> {
+    // The mark of a comment may also be the heading of the rows' numbers.
+    const bool is_own_cell = line.size() > 1 && kSeparators.find(line[1]) != line.npos;
+    for (const std::size_t begin : {std::size_t{is_comment(line)}, std::size_t{0}}) {
+      if (begin == 0 && is_comment(line) && !is_own_cell) break;
+      HeadingLine found{number, begin, {}};
+      for (const char separator : kSeparators) {
+        const auto cells = cells_of(line.substr(begin), separator);
+        const std::size_t width = cells_of(values, separator).size();
+        const bool must_be_alike = separator == ' ' || is_comment(line);
+        const bool fits = must_be_alike ? cells.size() == width : cells.size() == 1 || width > 1;
+        const bool keeps_mark = begin == 1 && line[1] == separator && separator != ' ';
+        if (fits && !keeps_mark && std::ranges::any_of(cells, is_named))
+          found.separators += separator;
+      }
+      // A remark of one word is no heading of several columns.
+      const auto is_parted = [&](char separator) { return cells_of(values, separator).size() > 1; };
+      if (is_comment(line) && std::ranges::any_of(kSeparators, is_parted))
+        std::erase_if(found.separators, std::not_fn(is_parted));
+      if (!found.separators.empty()) return found;
     }
-    // A remark of one word is no heading of several columns.
-    const auto is_parted = [&](char separator) { return cells_of(values, separator).size() > 1; };
-    if (is_comment(line) && std::ranges::any_of(kSeparators, is_parted))
-      std::erase_if(found.separators, std::not_fn(is_parted));
-    if (!found.separators.empty()) return found;
+    return std::nullopt;
+  };
+  const std::string_view last = candidates.back().second;
+  std::optional<HeadingLine> found = as_headings(candidates.back().first, last);
+  if (!found) return std::nullopt;
+  for (const auto& [number, line] : candidates) {
+    const std::optional<HeadingLine> other = as_headings(number, line);
+    if (!other || (is_comment(line) && !is_comment(last))) continue;
+    for (const char separator : found->separators) {
+      const auto ours = cells_of(last.substr(found->begin), separator);
+      const auto theirs = cells_of(line.substr(other->begin), separator);
+      for (std::size_t at = 0; at < ours.size() && ours.size() == theirs.size(); ++at) {
+        if (is_named(theirs[at]) && !is_same_name(theirs[at], ours[at]) && !theirs.back().empty())
+          found->rival = number;
+      }
+    }
   }
-  return std::nullopt;
+  return found;
 }
 
 }  // namespace layercast::inline scenario

@@ -21,9 +21,7 @@ bool is_no_reading(std::string_view cell) {
 
 double sinr_in(const Table& table, std::size_t row, std::size_t column) {
   const std::string_view cell = table.cell(row, column);
-  std::string_view number = cell.substr(cell.starts_with('+') && !cell.starts_with("+-"));
-  if (lower_case(number).ends_with("db")) number.remove_suffix(2);
-  const double sinr_db = value_of(trimmed(number));
+  const double sinr_db = value_of(bare_number(cell));
   const bool has_digit = cell.find_first_of("0123456789") != std::string_view::npos;
   if (has_digit && std::abs(sinr_db) <= kMaxSinrDb) return sinr_db;
   table.refuse(fmt::format("{} is no SINR from {} to {} dB: {}; empty the cell if it means none",

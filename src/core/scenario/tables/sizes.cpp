@@ -8,6 +8,7 @@
 #include "core/scenario/tables/median.h"
 #include "core/scenario/tables/sums.h"
 #include "core/scenario/tables/table.h"
+#include "core/scenario/tables/written_times.h"
 
 namespace layercast::inline scenario {
 
@@ -190,8 +191,7 @@ static bool are_round(const LayerSizes& row) {
 }
 
 // Without the segments' numbers, the rest must show that each row is one segment.
-static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>& sizes,
-                              double segment_ms) {
+static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>& sizes) {
   const std::string if_sound(kIfSegments);
   std::vector<std::vector<std::int64_t>> values;
   std::vector<double> bytes(sizes.size());
@@ -220,8 +220,40 @@ static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>&
     if (const std::optional<std::size_t> row = row_of_a_summary(table, column))
       table.refuse("is a summary; remove it. " + if_sound, row);
   }
-  std::vector<PlacedRow> rows(bytes.size());
-  for (std::size_t row = 0; row < bytes.size(); ++row) rows[row] = {1.0 * row, bytes[row] == 0};
+}
+
+static void refuse_other_durations(const Table& table, std::size_t column, double segment_ms) {
+  constexpr double kSlack = 0.1;
+  if (!mentions(table.label(column),
+                R"(^((pkt|frame|seg(ment)?|chunk) )?(dur(ation)?\b|length \W*m?s))"))
+    return;
+  std::vector<double> units = read_times(std::array{table.cell(0, column)}, false).units_ms;
+  std::vector<double> lengths;
+  for (const Table::Row& row : table.rows) {
+    if (const double length = time_in(table.cell(row, column)); length > 0)
+      lengths.push_back(length);
+  }
+  if (lengths.empty()) return;
+  if (lengths.size() > 1) lengths.pop_back();  // The last segment may be short.
+  if (const auto unit_ms = stated_unit_ms(table, column); units.empty())
+    units = unit_ms ? std::vector{*unit_ms} : std::vector<double>{1000, 1, 1e-3, 1e-6, 1.0 / 90};
+  const double usual = median(lengths);
+  if (std::ranges::none_of(units, [&](double unit_ms) {
+        return std::abs(usual * unit_ms - segment_ms) <= kSlack * segment_ms;
+      })) {
+    table.refuse(fmt::format(
+        "{} says that a row lasts {:.4g}, but `segment_ms` is {}. Give one row a segment. {}",
+        table.describe(column), usual, to_text(segment_ms), kIfSegments));
+  }
+}
+
+static void refuse_other_times(const Table& table, const std::vector<LayerSizes>& sizes,
+                               double segment_ms) {
+  const std::string if_sound(kIfSegments);
+  for (const std::size_t column : table.unread) refuse_other_durations(table, column, segment_ms);
+  std::vector<PlacedRow> rows(sizes.size());
+  for (std::size_t row = 0; row < sizes.size(); ++row)
+    rows[row] = {1.0 * row, sum_of(sizes[row]) == 0};
   const std::optional<RowClock> clock = read_clock(
       table, rows, rows.size(), {.format = TraceFormat::kSegments, .interval_ms = segment_ms});
   if (!clock) return;
@@ -279,7 +311,9 @@ std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std:
   table.check_limit(table.unread.size(), kMaxTableColumns, "column");
   refuse_cut_number(table, layers);
   refuse_column_of_units(table, names, sizes);
-  if (!numbered) refuse_other_rows(table, sizes, segment_ms);
+  if (!numbered) refuse_other_rows(table, sizes);
+  // A data frame numbers its rows whatever they are.
+  if (!numbered || !table.find("segment")) refuse_other_times(table, sizes, segment_ms);
   table.note(counted(rows, "segment") + " of " + counted(names.size(), "layer"));
   if (!table.unread.empty()) table.note("not reading" + table.survey());
   return sizes;

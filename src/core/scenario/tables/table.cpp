@@ -10,7 +10,7 @@
 
 namespace layercast::inline scenario {
 
-constexpr std::size_t kSampleBytes = 1 << 16, kSampleRows = 1000, kRowsShown = 4, kFewValues = 8;
+constexpr std::size_t kSampleBytes = 1 << 16, kRowsShown = 4, kFewValues = 8;
 
 double value_of(std::string_view cell) {
   std::string text = lower_case(cell);
@@ -34,18 +34,13 @@ Table::Table(const TableFile& source, std::span<const std::string> names)
   const std::size_t last = text.find_last_not_of(" \r\n");
   if (text.starts_with('[') && text.find(']') == last) text = text.substr(1, last - 1);
   heading_line_ = find_heading_line(text.substr(0, kSampleBytes), names);
-  // The separator sets the most values apart. Blanks count for less, as they also part words.
-  const auto score = [&](char separator) {
-    split(text.substr(0, kSampleBytes), separator);
-    std::size_t sum = 0;
-    for (std::size_t row = 0; row < rows.size(); ++row) {
-      const std::size_t weight = separator == ' ' || rows[row].cells == 1 ? 1 : 8;
-      for (std::size_t i = 0; i < rows[row].cells; ++i) sum += weight * is_value(cell(row, i));
-    }
-    return sum;
-  };
-  const std::string_view separators = heading_line_ ? heading_line_->separators : kSeparators;
-  if (!split(text, std::ranges::max(separators, {}, score)))
+  if (heading_line_ && heading_line_->rival > 0) {
+    refuse(
+        fmt::format("line {} or line {} may hold the headings. Remove the other, or give the "
+                    "column by its number",
+                    heading_line_->rival, heading_line_->number));
+  }
+  if (!split(text, choose_separator(text.substr(0, kSampleBytes))))
     refuse("has a stray quote; remove it, or double it inside a quoted cell", rows.size() - 1);
   take_headings();
   for (std::size_t row = 0; row < std::min(rows.size(), kSampleRows); ++row) {
@@ -58,18 +53,59 @@ Table::Table(const TableFile& source, std::span<const std::string> names)
   }
 }
 
+char Table::choose_separator(std::string_view sample) {
+  struct Reading {
+    char separator;
+    std::size_t score = 0;   // The values that it sets apart. Blanks count for less.
+    bool is_headed = false;  // A row of words is as wide as most rows of values below it.
+    bool is_bare = false;    // Most rows are several values, and nothing else.
+  };
+  std::vector<Reading> readings;
+  for (const char separator : heading_line_ ? heading_line_->separators : kSeparators) {
+    split(sample, separator);
+    Reading& reading = readings.emplace_back(Reading{separator});
+    std::size_t heading_width = 0, under_heading = 0, bare = 0;
+    for (const Row& row : rows) {
+      std::size_t values = 0;
+      bool is_parted = row.cells > 1;
+      for (std::size_t at = 0; at < row.cells; ++at) {
+        const std::string_view text = cell(row, at);
+        values += is_value(text);
+        is_parted &= text.empty() || kSeparators.find(text.back()) == text.npos;
+      }
+      reading.score += (separator == ' ' || row.cells == 1 ? 1 : 8) * values;
+      if (values == 0 && under_heading == 0) heading_width = row.fields;
+      under_heading += is_parted && values > 0 && row.fields == heading_width;
+      bare += is_parted && values == row.cells;
+    }
+    reading.is_headed = 2 * under_heading > rows.size();
+    reading.is_bare = 2 * bare > rows.size();
+  }
+  const Reading best = std::ranges::max(readings, {}, &Reading::score);
+  for (const Reading& other : readings) {
+    if (heading_line_ || (other.is_headed <= best.is_headed && other.is_bare <= best.is_bare))
+      continue;
+    refuse(fmt::format(
+        "may be separated by {:?} or by {:?}. Give it headings, and name the column by its heading",
+        best.separator, other.separator));
+  }
+  return best.separator;
+}
+
 // Returns false at a stray quote, which is then in the last row.
 bool Table::split(std::string_view text, char separator) {
   separator_ = separator;
   cells_ = remarks = "";
   starts_ = {0};
   rows.clear();
+  comments_.clear();
   empty_at_end = 0;
   const auto on_cell = [](void* bytes, std::size_t size, void* self) {
     auto& table = *static_cast<Table*>(self);
     if (table.starts_.size() > kMaxTableCells || (size == 0 && table.separator_ == ' ')) return;
     table.cells_.append(trimmed({static_cast<char*>(bytes), size})) += '|';
-    if (size > 0) table.rows.back().cells = table.starts_.size() - table.rows.back().begin;
+    ++table.rows.back().fields;
+    if (size > 0) table.rows.back().cells = table.rows.back().fields;
     table.starts_.push_back(table.cells_.size());
   };
   csv_parser csv{};
@@ -85,6 +121,8 @@ bool Table::split(std::string_view text, char separator) {
       line.remove_prefix(heading_line_->begin);
     } else if (!quoted && is_comment(line)) {
       remarks.append(line) += '\n';
+      comments_.emplace_back(number, line);
+      check_limit(comments_.size(), kMaxTableRows, "row");
       continue;
     }
     // Two stray quotes would make one cell of all the rows between them.
@@ -151,6 +189,17 @@ bool Table::holds_units(std::size_t row, bool is_under_headings) const {
   return any && (all || is_under_headings);
 }
 
+// Rows that begin with a label may lack their values. Unlike headings, they have no word for one.
+std::size_t Table::first_of_its_kind(std::size_t row) const {
+  const std::vector<std::size_t> numeric = columns_of_values(row);
+  if (numeric.empty() || numeric.front() == 0) return row;
+  const auto has_word = [&](std::size_t column) { return is_word(cell(row - 1, column)); };
+  while (row > 0 && rows[row - 1].fields == rows[row].fields && !holds_units(row - 1, false) &&
+         std::ranges::none_of(numeric, has_word))
+    --row;
+  return row;
+}
+
 void Table::take_headings() {
   const auto is_broken = [&](std::size_t row) {
     for (std::size_t column = 0; column < rows[row].cells; ++column) {
@@ -164,8 +213,13 @@ void Table::take_headings() {
   const bool is_named = named < rows.size();
   std::size_t first = is_named ? named + 1 : 0, width = 0, top = named;
   while (first < rows.size() && !holds_values(first)) ++first;
-  if (first == rows.size() && first > 1 && !is_named)
-    refuse("has words in it, but no row of numbers");
+  if (first == rows.size() && first > 1 && !is_named) {
+    // No two rows running have a value.
+    const std::vector<std::size_t> numeric = columns_of_values(0);
+    if (numeric.empty()) refuse("has words in it, but no row of numbers");
+    for (first = 0; !is_value(cell(first, numeric.front()));) ++first;
+  }
+  if (!is_named) first = first_of_its_kind(first);
   for (std::size_t row = first; row < rows.size(); ++row)
     width = std::max<std::size_t>(width, rows[row].cells);
   if (is_named) {
@@ -195,6 +249,13 @@ void Table::take_headings() {
     if (!headed || (row != top && (row < top || !has_units)))
       remarks.append(cell(row, 0, kMaxTableColumns)) += '\n';
   }
+  if (headed) {
+    heading_fields_ = rows[top].fields;
+    std::erase_if(comments_, [&](const auto& comment) { return comment.first < rows[top].line; });
+  }
+  if (!is_named && first < rows.size())
+    doubtful_titles_.assign(rows.begin(),
+                            rows.begin() + static_cast<std::ptrdiff_t>(headed ? top : first));
   headings.resize(headed ? rows[top].cells : width);
   units_.resize(headings.size());
   for (std::size_t column = 0; column < headings.size(); ++column) {
@@ -321,9 +382,10 @@ std::size_t Table::read(std::string_view name) {
     ask(in_quotes(name) + " stands in a row that has not one cell for each column",
         "Give its number.");
   if (!column) ask(in_quotes(name) + " must name one column", "Give its heading, or its number.");
-  for (std::size_t row = 0; row < rows.size(); ++row) {
-    if (separator_ == ' ' ? rows[row].cells != headings.size() : rows[row].cells > headings.size())
-      refuse(fmt::format("has {} cells for {} columns", rows[row].cells, headings.size()), row);
+  if (!rows.empty()) {
+    check_widths(*column, !is_same_name(headings[*column], name));
+    check_titles(*column);
+    check_comments(*column);
   }
   std::erase(unread, *column);
   return *column;
@@ -354,7 +416,12 @@ void Table::check_limit(std::uint64_t count, std::uint64_t limit, std::string_vi
 }
 
 void Table::refuse(const std::string& cause, std::optional<std::size_t> row) const {
-  throw BadInput(file + (row ? fmt::format(", line {}: ", rows[*row].line) : ": ") + cause);
+  if (row) refuse_line(rows[*row].line, cause);
+  throw BadInput(file + ": " + cause);
+}
+
+void Table::refuse_line(std::uint32_t line, const std::string& cause) const {
+  throw BadInput(fmt::format("{}, line {}: {}", file, line, cause));
 }
 
 void Table::ask(const std::string& cause, const std::string& remedy) const {

@@ -34,6 +34,7 @@ struct Table {
     std::uint32_t begin, cells, line;
     std::uint32_t number = 0;        // Among the file's rows that hold anything.
     std::uint32_t empty_before = 0;  // The rows with nothing in them, since the last of those.
+    std::uint32_t fields = 0;        // Its cells, with the empty ones at its end.
     bool is_outage = false;          // Of a row that was left out.
   };
 
@@ -82,12 +83,26 @@ struct Table {
   std::vector<std::size_t> unread;    // At first, all columns that hold anything.
 
  private:
+  static constexpr std::size_t kSampleRows = 1000;
+
+  [[noreturn]] void refuse_line(std::uint32_t line, const std::string& cause) const;
+  char choose_separator(std::string_view sample);
   bool split(std::string_view text, char separator);
   bool is_like_the_next(std::size_t row) const;
   bool holds_values(std::size_t row) const;
   bool holds_units(std::size_t row, bool is_under_headings) const;
+  std::size_t first_of_its_kind(std::size_t row) const;
   void take_headings();
+  // Those with more numbers than words, from that row on.
+  std::vector<std::size_t> columns_of_values(std::size_t first) const;
+  // Each refuses a line that may hold a value of the column elsewhere than it would be read.
+  void check_widths(std::size_t column, bool is_by_number) const;
+  void check_titles(std::size_t column) const;
+  void check_comments(std::size_t column) const;
 
+  std::uint32_t heading_fields_ = 0;
+  std::vector<Row> doubtful_titles_;  // Above headings that the user did not name.
+  std::vector<std::pair<std::uint32_t, std::string>> comments_;  // Below the headings, by line.
   std::optional<HeadingLine> heading_line_;
   std::vector<std::string> units_;
   std::vector<std::size_t> quantities_;

@@ -567,7 +567,7 @@ TEST_F(Traces, EveryKindOfClockShowsMissingRowsAndItsKeyGivesTheLoss) {
       [](int row) { return fmt::format("{}", (65500 + row) % 65536); },
       [](int row) { return fmt::format("{}", 1'800'000'000'000 + 20L * row + row * 7 % 3); },
       [](int row) { return fmt::format("{},{:03} s", row / 50, row % 50 * 20); },
-      [](int row) { return fmt::format("{0}.0-{0}.9", 2 * row); },
+      [](int row) { return fmt::format("{0}.0-{0}.9", 20 * row); },
       [](int row) {
         return fmt::format("{}:{:06.3f}", row < 70 ? "23:59" : "00:00", (row + 2930) % 3000 / 50.0);
       },

@@ -1,0 +1,86 @@
+// Holds every line of a table against the shape of its rows, so that none is misread or dropped.
+#include <algorithm>
+
+#include "core/base/error.h"
+#include "core/scenario/tables/table.h"
+
+namespace layercast::inline scenario {
+
+std::vector<std::size_t> Table::columns_of_values(std::size_t first) const {
+  std::vector<std::int64_t> lead;
+  for (const Row& row :
+       std::span(rows).subspan(first, std::min(rows.size() - first, kSampleRows))) {
+    lead.resize(std::max<std::size_t>(lead.size(), row.cells));
+    for (std::size_t at = 0; at < row.cells; ++at)
+      lead[at] += is_value(cell(row, at)) ? 1 : is_word(cell(row, at)) ? -1 : 0;
+  }
+  std::vector<std::size_t> columns;
+  for (std::size_t column = 0; column < lead.size(); ++column) {
+    if (lead[column] > 0) columns.push_back(column);
+  }
+  return columns;
+}
+
+void Table::check_widths(std::size_t column, bool is_by_number) const {
+  const std::size_t width = headings.size();
+  const std::vector<std::size_t> numeric = columns_of_values(0);
+  const bool are_alike =
+      std::ranges::adjacent_find(rows, std::not_equal_to(), &Row::fields) == rows.end();
+  const auto fits = [&](const Row& row) {
+    if (separator_ == ' ' || row.cells > width) return row.cells == width;
+    if (column == 0 || row.fields == width || row.fields == heading_fields_) return true;
+    // Then it is the headings that may be out of place.
+    if (are_alike) return is_by_number;
+    // No number has moved if each is in its column, or if there is none.
+    const auto has_value = [&](std::size_t at) { return is_value(cell(row, at)); };
+    std::size_t values = 0;
+    for (std::size_t at = 1; at < row.cells; ++at) values += has_value(at);
+    return values == 0 ||
+           (values + has_value(0) == numeric.size() && std::ranges::all_of(numeric, has_value));
+  };
+  const auto odd = std::ranges::find_if_not(rows, fits);
+  if (odd == rows.end()) return;
+  const bool number_settles = are_alike && separator_ != ' ' && odd->cells <= width;
+  refuse(fmt::format(
+             "has {} cells for {} columns{}", odd->cells > width ? odd->cells : odd->fields, width,
+             number_settles ? ". Give each cell a heading, or the column by its number" : ""),
+         odd - rows.begin());
+}
+
+void Table::check_titles(std::size_t column) const {
+  for (const Row& title : doubtful_titles_) {
+    const bool begins_otherwise = is_value(cell(0, 0)) && is_word(cell(title, 0));
+    if (title.fields != rows.front().fields || begins_otherwise || !is_value(cell(title, column)))
+      continue;
+    refuse_line(title.line, fmt::format("may be a title, or a row with a value in {}. Name that "
+                                        "column by its heading, or begin a title with \"# \"",
+                                        describe(column)));
+  }
+}
+
+void Table::check_comments(std::size_t column) const {
+  const std::vector<std::size_t> numeric = columns_of_values(0);
+  const auto is_heading = [&](std::string_view text) { return !is_value(text) && find(text); };
+  for (const auto& [line, text] : comments_) {
+    const std::vector<std::string_view> cells = cells_of(text, separator_);
+    const auto is_in_place = [&](std::size_t at) { return at == 0 || !is_word(cells[at]); };
+    // A spreadsheet fills a cell with marks if its number does not fit.
+    const bool is_row = cells.size() == 1
+                            ? line > rows.front().line && mentions(text, "^###+$")
+                            : std::ranges::any_of(cells, is_value) && !mentions(text, "^#+ +[a-z]");
+    if (is_row && cells.size() == rows.front().fields && std::ranges::all_of(numeric, [&](auto at) {
+          return at >= cells.size() || is_in_place(at);
+        })) {
+      refuse_line(line,
+                  "may be a comment, or a row. Remove it, or if it is a row, put its first cell in "
+                  "quotes");
+    }
+    const auto names = cells_of(std::string_view(text).substr(1), separator_);
+    if (names.size() != headings.size() || find(names[column]) == column) continue;
+    if (separator_ == ' ' ? std::ranges::all_of(names, is_heading)
+                          : std::ranges::any_of(names, is_heading) && line > rows.front().line)
+      refuse_line(line, "gives the columns other headings. Give all rows the same columns");
+  }
+}
+
+}  // namespace layercast::inline scenario

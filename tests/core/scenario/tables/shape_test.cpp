@@ -1,0 +1,121 @@
+#include <gmock/gmock.h>
+
+#include <functional>
+#include <random>
+
+#include "core/base/error.h"
+#include "core/scenario/tables/seats.h"
+
+namespace layercast {
+namespace {
+
+using testing::HasSubstr;
+
+// What `read` gives, or its refusal.
+std::string answer(const std::string& text, const auto& read) {
+  std::vector<std::string> notes;
+  try {
+    return fmt::format("{}", read(TableFile{text, "t", notes}));
+  } catch (const BadInput& refusal) {
+    return refusal.what();
+  }
+}
+
+std::string seats(const std::string& text, const std::string& column = "SINR") {
+  return answer(text, [&](const auto& file) { return read_seats_table(file, column).sinr_db; });
+}
+
+TEST(TableShape, GeneratedWalksKeepEverySeat) {
+  const std::vector<std::string> gaps{"N/A", "", "NaN"};
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    std::mt19937 draw(seed);
+    const char separator = kSeparators[seed % 4];
+    std::string text = fmt::format("{}Time{}SINR\n", seed % 3 == 0 ? "# North\n" : "", separator);
+    std::vector<double> known;
+    for (int row = 0; row < 30; ++row) {
+      std::string cell = gaps[draw() % 3];
+      if (draw() % 2 == 0) {
+        known.push_back(0.5 + static_cast<double>(draw() % 30));
+        cell = fmt::format("{}{}{}", seed % 5 == 0 ? "+" : "", known.back(),
+                           seed % 7 == 0 ? " dB" : "");
+      }
+      text += fmt::format("12:00:{:02}{}{}\n", row, separator, cell);
+    }
+    std::ranges::sort(known, std::greater());
+    EXPECT_EQ(seats(text, "2"), fmt::format("{}", known)) << text;
+    EXPECT_EQ(seats(text), fmt::format("{}", known)) << text;
+  }
+}
+
+TEST(TableShape, NoValueIsDroppedAsATitle) {
+  EXPECT_THAT(seats("Seat,SINR\nA,4\nB,no signal\nC,9\nD,8\n", "2"),
+              HasSubstr("line 2: may be a title"));
+}
+
+TEST(TableShape, ACommentDoesNotOverruleTheHeadings) {
+  EXPECT_THAT(seats("Block Row SINR\n# SINR in dB\n21 1 4.5\n"), HasSubstr("line 1 or line 2"));
+  EXPECT_EQ(seats("Block Row SINR\n# SINR in dB\n21 1 4.5\n", "3"), "[4.5]");
+  EXPECT_EQ(seats("# SINR in dB\nBlock Row SINR\n21 1 4.5\n"), "[4.5]");
+}
+
+TEST(TableShape, AHeadingSettlesTheSeparator) {
+  const std::string text = "Seat SINR\n1 11,8\n2 4,5\n";
+  EXPECT_THAT(seats(text, "2"), HasSubstr("may be separated by"));
+  EXPECT_EQ(seats(text), "[11.8, 4.5]");
+  EXPECT_EQ(seats("Place,SINR\nBlock 21 north,5.5 dB\nBlock 22 north,4.5 dB\n", "2"), "[5.5, 4.5]");
+}
+
+TEST(TableShape, NoCellIsReadFromItsNeighboursColumn) {
+  EXPECT_THAT(seats("t,lat,SINR,cqi\n1,48,20,15\n2,1.5,15\n"), HasSubstr("line 3: has 3 cells"));
+  EXPECT_THAT(seats("Place,Row,SINR,Remark\nA,1,20,\nA, upper,2,1.5,\n"),
+              HasSubstr("line 3: has 5 cells"));
+  EXPECT_THAT(seats("GPS,SINR,Remark\n48,11,1.5,\n"), HasSubstr("by its number"));
+  EXPECT_EQ(seats("Seat,SINR,Remark\n1,5.5,wet\n2,4.5\n"), "[5.5, 4.5]");
+}
+
+TEST(TableShape, NoRowPassesForAComment) {
+  EXPECT_THAT(seats("Seat,SINR\nA1,9.5\n#20,1.5\n"), HasSubstr("line 3: may be a comment"));
+  EXPECT_EQ(seats("Seat,SINR\nA1,9.5\n\"#20\",1.5\n# the end\n"), "[9.5, 1.5]");
+  EXPECT_THAT(seats("# t,SINR,CQI\n1,20,15\n# t,CQI,SINR\n2,15,1\n"), HasSubstr("other headings"));
+}
+
+TEST(TableTimes, ContradictTheIntervalInAnyUnit) {
+  const auto packets = [](const std::string& heading, std::int64_t start, std::int64_t step,
+                          double interval_ms) {
+    std::string text = heading + ",seq\n";
+    for (int row = 0; row < 300; ++row) text += fmt::format("{},{}\n", start + step * row, row);
+    const TraceOptions options{.column = "seq", .interval_ms = interval_ms};
+    return answer(text,
+                  [&](const auto& file) { return read_trace_table(file, options).counts.sent; });
+  };
+  const auto check = [&](const std::string& heading, std::int64_t start, std::int64_t step) {
+    EXPECT_EQ(packets(heading, start, step, 100), "300") << heading;
+    EXPECT_THAT(packets(heading, start, step, 10), HasSubstr("`interval_ms`")) << heading;
+  };
+  check("time", 1'773'500'000'000, 100);
+  check("time", 0, 100);
+  check("t_us", 0, 100'000);
+  check("time_ns", 0, 100'000'000);
+}
+
+TEST(TableTimes, ShowRowsThatAreNoSegments) {
+  const auto segments = [](const std::string& text) {
+    return answer(text,
+                  [](const auto& file) { return read_sizes_table(file, {"base"}, 1000).size(); });
+  };
+  for (const double step : {1.0, 0.5, 0.04}) {
+    std::string indexed = ",pts_time,base\n", bounded = "start,end,base\n",
+                timed = "duration_s,base\n";
+    for (int row = 0; row < 50; ++row) {
+      const int bytes = 30'000 + row * 7919 % 1000;
+      indexed += fmt::format("{},{:.3f},{}\n", row, row * step, bytes);
+      bounded += fmt::format("{:.3f},{:.3f},{}\n", row * step, (row + 1) * step, bytes);
+      timed += fmt::format("{:.3f},{}\n", step, bytes);
+    }
+    for (const std::string& text : {indexed, bounded, timed})
+      EXPECT_EQ(segments(text) == "50", step == 1) << segments(text);
+  }
+}
+
+}  // namespace
+}  // namespace layercast
