@@ -79,14 +79,6 @@ Plan plan_of(const Planner& planner, RunId run, std::uint32_t segment,
         fmt::format("{} slots cannot keep the promises for segment {}, whose layers have {} bytes",
                     planner.scenario().budget, segment, fmt::join(sizes, ", ")));
   }
-  if (planner.scenario().coding.packets.empty()) return *std::move(plan);
-  // The planner takes fixed packets as they are, however large the layer has grown.
-  for (const LayerAllocation& layer : plan->allocation.layers) {
-    if (layer.packets > 0 && layer.packets < layer.source_packets) {
-      throw BudgetTooSmall(fmt::format("segment {} has a layer of {} packets, but only {} are sent",
-                                       segment, layer.source_packets, layer.packets));
-    }
-  }
   return *std::move(plan);
 }
 

@@ -112,9 +112,11 @@ std::optional<Plan> Planner::promised_plan(RunId run, std::uint32_t segment,
                                            std::span<const Bytes> layers) const {
   const LayerSizes sizes = sizes_of(layers);
   Memory& memory = memory_for(segment);
-  if (is_insisted_on(memory.given()) || (memory.foresaw(sizes) && memory.keeps_promises()))
-    return plan(run, segment, layers);
-  std::optional<Allocation> alone = memory.certified_alone(sizes);
+  if (memory.foresaw(sizes) && memory.keeps_promises()) return plan(run, segment, layers);
+  const bool promises_nothing =
+      memory.given().best_effort || (is_insisted_on(memory.given()) && !memory.keeps_promises());
+  std::optional<Allocation> alone =
+      promises_nothing ? memory.if_whole(memory.allocation(sizes)) : memory.certified_alone(sizes);
   if (!alone) return std::nullopt;
   return plan_with(*this, run, segment, layers, *std::move(alone));
 }

@@ -43,6 +43,23 @@ TEST(BroadcastPlan, KeepsThePromisesFromTheSmallestBudgetUp) {
   EXPECT_FALSE(small_plan({"budget=" + std::to_string(least - 1)}).keeps_promises());
 }
 
+TEST(BroadcastPlan, OwnPacketsMustKeepThePromisesForUnforeseenSizes) {
+  const BroadcastPlan plan = small_plan({"coding.packets=[20, 28, 36]"});
+  ASSERT_TRUE(plan.keeps_promises());
+  std::vector<Bytes> layers = zeros_for(plan, 0);
+  layers[2].resize(3500);
+  EXPECT_THROW(PacketEncoder(plan, {1}).encode(0, layers), BudgetTooSmall);
+}
+
+TEST(BroadcastPlan, OwnPacketsTakeWhatWasCutToFit) {
+  const BroadcastPlan plan =
+      small_plan({"coding.packets=[40, 15, 21]", "group.all.target_layer=1"});
+  const auto cut = plan.cut_to_fit(std::vector<std::uint32_t>{900, 1800, 2700});
+  std::vector<Bytes> layers;
+  for (const std::uint32_t size : cut.value()) layers.emplace_back(size);
+  EXPECT_NO_THROW(PacketEncoder(plan, {1}).encode(0, layers));
+}
+
 TEST(BroadcastPlan, NamesWhatIsWrongWithAScenario) {
   EXPECT_THAT([] { small_plan({"budgit=3"}); },
               ThrowsMessage<std::runtime_error>(HasSubstr("budgit")));

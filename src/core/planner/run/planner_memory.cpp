@@ -276,7 +276,16 @@ std::optional<Allocation> Planner::Memory::certified_alone(const LayerSizes& siz
   const std::optional<CertifiedRun> found =
       certified_for(sizes, with_room_for(policy_for_any_size(), sizes));
   if (!found) return std::nullopt;
-  return over_whole_budget(found->run->allocation(0), found->run->block(), given_.budget);
+  return if_whole(over_whole_budget(found->run->allocation(0), found->run->block(), given_.budget));
+}
+
+std::optional<Allocation> Planner::Memory::if_whole(Allocation allocation) const {
+  const auto is_short = [](const LayerAllocation& layer) {
+    return layer.packets > 0 && layer.packets < layer.source_packets;
+  };
+  if (!given_.coding.packets.empty() && std::ranges::any_of(allocation.layers, is_short))
+    return std::nullopt;
+  return allocation;
 }
 
 bool has_room_for(const Scenario& scenario) {
