@@ -3,8 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <sstream>
+#include <system_error>
 
 #include "core/scenario/wording.h"
 #include "os/memory_file.h"
@@ -31,11 +34,17 @@ std::string run_tool(const std::string& name, const Path& file, Launch launch) {
                           {"-loglevel", "repeat+error", "-protocol_whitelist", "file"});
   const Ending ending = Child(launch).wait();
   if (ending.signal != 0) throw MachineFailure(name + " " + ending.describe());
-  if (ending.exit_status == 0) return read_file(log.path());
-  const std::string words =
-      fmt::format("{} failed on {}: {}", name, file.string(), last_line(log.path()));
-  if (read_file(log.path()).find("No space left") != std::string::npos) throw MachineFailure(words);
-  throw BadInput(words);
+  std::string errors = read_file(log.path());
+  const auto failure = [&](const std::string& cause) {
+    return fmt::format("{} failed on {}: {}", name, file.string(), cause);
+  };
+  // It exits with 0 if only its last writes fail.
+  for (const int lack : {ENOSPC, EDQUOT, EFBIG, EMFILE, ENFILE}) {
+    const std::string cause = std::generic_category().message(lack);
+    if (errors.find(cause) != std::string::npos) throw MachineFailure(failure(cause));
+  }
+  if (ending.exit_status != 0) throw BadInput(failure(last_line(log.path())));
+  return errors;
 }
 
 // Such as 30000/1001 or 64:45, or else 0.
@@ -96,14 +105,40 @@ VideoTrack probe_video(const Path& file) {
   for (const nlohmann::json& packet : found["packets"]) {
     track.bytes += to_number<std::uint64_t>(packet.value("size", "")).value_or(0);
     track.frames.push_back({.time_s = to_number<double>(packet.value("pts_time", "")),
-                            .is_key = packet.value("flags", "").starts_with('K')});
+                            .is_key = packet.value("flags", "").starts_with('K'),
+                            .is_hidden = packet.value("flags", "").find('D') != std::string::npos});
   }
   return track;
 }
 
-void run_ffmpeg(const Path& file, std::vector<std::string> arguments) {
-  arguments.insert(arguments.begin(), "-nostdin");
-  run_tool("ffmpeg", file, {.arguments = std::move(arguments)});
+std::size_t run_ffmpeg(const Path& file, std::vector<std::string> arguments) {
+  constexpr std::string_view kCount = "frame=";
+  const MemoryFile progress;
+  arguments.insert(arguments.begin(), {"-nostdin", "-progress", ffmpeg_url(progress.path())});
+  run_tool("ffmpeg", file, {.arguments = std::move(arguments), .shared = {progress.descriptor()}});
+  std::size_t frames = 0;
+  std::istringstream lines(read_file(progress.path()));
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with(kCount))
+      frames = to_number<std::size_t>(line.substr(kCount.size())).value_or(0);
+  }
+  return frames;
+}
+
+std::vector<std::string> hashes_of_pictures(const Path& file) {
+  const MemoryFile answer;
+  run_tool(
+      "ffmpeg", file,
+      {.arguments = {"-nostdin", "-y", "-noautorotate", "-i", ffmpeg_url(file), "-map", "0:V:0",
+                     "-fps_mode", "passthrough", "-autoscale", "0", "-pix_fmt", "yuv420p", "-f",
+                     "framehash", "-hash", "murmur3", ffmpeg_url(answer.path())},
+       .shared = {answer.descriptor()}});
+  std::vector<std::string> hashes;
+  std::istringstream lines(read_file(answer.path()));
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.starts_with('#')) hashes.push_back(line.substr(line.rfind(',') + 1));
+  }
+  return hashes;
 }
 
 std::string ffmpeg_url(const Path& file) { return "file:" + file.string(); }

@@ -14,6 +14,8 @@ struct CodedFrame {
   // When it is shown. A raw stream may not say.
   std::optional<double> time_s;
   bool is_key = false;
+  // The container's reader tells the decoder to show nothing for it.
+  bool is_hidden = false;
 };
 
 // The first video track of a file.
@@ -32,10 +34,13 @@ struct VideoTrack {
   std::vector<CodedFrame> frames;
 };
 
-// Both throw BadInput with FFmpeg's own last words if it refuses `file`, and MachineFailure if it
-// is not installed or is killed.
+// These throw BadInput with FFmpeg's own last words if it refuses `file`, and MachineFailure if it
+// is not installed, is killed or runs out of room.
 VideoTrack probe_video(const Path& file);
-void run_ffmpeg(const Path& file, std::vector<std::string> arguments);
+// Returns how many frames it handed to its output.
+std::size_t run_ffmpeg(const Path& file, std::vector<std::string> arguments);
+// A hash of each picture that a player gets from the file alone, in the order of showing.
+std::vector<std::string> hashes_of_pictures(const Path& file);
 
 // A name that FFmpeg cannot take for an option or a protocol.
 std::string ffmpeg_url(const Path& file);

@@ -49,6 +49,43 @@ void cut_track(const VideoTrack& track, SegmentStarts starts, const Path& folder
   }
 }
 
+// A frame may be marked as a key, and yet need those before it. Only a decoder can tell.
+std::optional<std::size_t> first_unsound_piece(const VideoTrack& track, const Path& folder,
+                                               std::size_t segments, std::size_t layer,
+                                               std::string_view suffix) {
+  const std::vector<std::string> whole = hashes_of_pictures(track.file);
+  if (whole.empty()) throw BadInput(track.file.string() + " has no picture that can be decoded");
+  auto next = whole.begin();
+  for (std::size_t segment = 0; segment < segments; ++segment) {
+    std::vector<std::string> own;
+    try {
+      own = hashes_of_pictures(piece_in(folder, segment, layer, suffix));
+    } catch (const BadInput&) {
+      return segment;
+    }
+    const auto [ours, theirs] = std::mismatch(own.begin(), own.end(), next, whole.end());
+    if (own.empty() || ours != own.end()) return segment;
+    next = theirs;
+  }
+  return next == whole.end() ? std::nullopt : std::optional(segments - 1);
+}
+
+void check_pieces(const std::vector<VideoTrack>& tracks, const Path& folder, std::size_t segments,
+                  std::uint32_t segment_ms, std::string_view suffix) {
+  std::vector<std::size_t> unsound;
+  std::string fault;
+  for (std::size_t index = 0; index < tracks.size(); ++index) {
+    const auto segment = first_unsound_piece(tracks[index], folder, segments, index + 1, suffix);
+    if (!segment) continue;
+    unsound.push_back(index);
+    fault = fmt::format(
+        "segment {} of {} does not play alone as it does in the file. Intra refresh "
+        "does that, and so does trimming without encoding.",
+        *segment, tracks[index].file.string());
+  }
+  if (!unsound.empty()) throw BadInput(fault + mending_advice(tracks, segment_ms, unsound));
+}
+
 // The base layer's files hold the whole stream at first. A layer may be missing from some segments.
 void split_pieces(const Path& folder, std::size_t segments) {
   const auto piece = [&](std::size_t segment, std::size_t index) {
@@ -87,6 +124,7 @@ Scenario write_import(const std::vector<VideoTrack>& tracks,
   make_directory(folder);
   for (std::size_t index = 0; index < tracks.size(); ++index)
     cut_track(tracks[index], starts[index], folder, index + 1, suffix);
+  check_pieces(tracks, folder, starts.front().size(), segment_ms, suffix);
   if (suffix == kAv1LayerSuffix) split_pieces(folder, starts.front().size());
   sync_file_system(folder);
 

@@ -42,7 +42,10 @@ std::string fault_of_clock(const VideoTrack& track) {
   for (const CodedFrame& frame : track.frames) {
     if (!frame.time_s) return "does not say when its frames are shown";
     if (frame.is_key && *frame.time_s < latest_s)
-      return fmt::format("has times that jump back from {:g} s to {:g} s", latest_s, *frame.time_s);
+      return fmt::format(
+          "has times that jump back from {:g} s to {:g} s. If it was joined from pieces, check "
+          "their order",
+          latest_s, *frame.time_s);
     latest_s = std::max(latest_s, *frame.time_s);
   }
   return "";
@@ -203,15 +206,45 @@ std::string mending_command(const VideoTrack& track, const TrackTimes& times, do
   const double kbps = 8e-3 * static_cast<double>(track.bytes) / std::max(length_s, segment_s);
   const Path file = std::filesystem::absolute(track.file);
   const Path name = file.extension() == ".mp4" ? file.stem() : file.filename();
+  // `fps` drops each frame whose time goes back, so such a frame is put just after the one before.
+  const std::string clock = fmt::format(
+      R"(if(N\,PREV_OUTPTS+if(gt(PTS\,PREV_INPTS)\,PTS-PREV_INPTS\,round(1/{:.9g}/TB))))",
+      track.frames_per_s);
   return fmt::format(
-      "ffmpeg -i {} -map 0:V:0 -vf 'setpts=PTS-STARTPTS,fps={:.9g},pad=ceil(iw/2)*2:ceil(ih/2)*2' "
+      "ffmpeg -i {} -map 0:V:0 -vf 'setpts={},fps={:.9g},pad=ceil(iw/2)*2:ceil(ih/2)*2' "
       "-c:v libx264 -b:v {:.0f}k -forced-idr 1 -force_key_frames 'expr:gte(t+0.0001,n_forced*{})' "
       "{}",
-      in_single_quotes(file), std::max(track.frames_per_s, 1 / segment_s), std::ceil(kbps),
+      in_single_quotes(file), clock, std::max(track.frames_per_s, 1 / segment_s), std::ceil(kbps),
       segment_s, in_single_quotes(file.parent_path() / (name.string() + "-keyed.mp4")));
 }
 
 }  // namespace
+
+std::string mending_advice(std::span<const VideoTrack> tracks, std::uint32_t segment_ms,
+                           std::span<const std::size_t> unsound) {
+  const double segment_s = segment_ms / 1000.0;
+  std::vector<TrackTimes> times(tracks.size());
+  std::ranges::transform(tracks, times.begin(), times_of);
+  for (const VideoTrack& track : tracks) {
+    if (!fault_of_clock(track).empty() &&
+        std::ranges::any_of(track.frames, &CodedFrame::is_hidden)) {
+      return fmt::format(
+          " FFmpeg skips the frames of {} that overlap, so no command can mend it. Join the pieces "
+          "of one recording in order, and whole recordings with FFmpeg's concat demuxer.",
+          track.file.string());
+    }
+  }
+  const Cutting cutting(tracks, times, segment_s);
+  std::string text;
+  if (tracks.size() == 1 && tracks.front().codec == "av1")
+    text += " Only their own encoder can move the key frames of spatial layers and keep them.";
+  text += " Encode again with key frames that fit, and import that:";
+  for (std::size_t track = 0; track < tracks.size(); ++track) {
+    if (!cutting.follows_the_clock(track) || std::ranges::count(unsound, track) > 0)
+      text += fmt::format("\n{}", mending_command(tracks[track], times[track], segment_s));
+  }
+  return text;
+}
 
 std::vector<SegmentStarts> segment_starts(std::span<const VideoTrack> tracks,
                                           std::uint32_t segment_ms) {
@@ -222,14 +255,7 @@ std::vector<SegmentStarts> segment_starts(std::span<const VideoTrack> tracks,
   const Cutting cutting(tracks, times, segment_s);
   if (std::string text = cutting.fault(); !text.empty()) {
     text += other_length_text(tracks, times);
-    if (tracks.size() == 1 && tracks.front().codec == "av1")
-      text += " Only their own encoder can move the key frames of spatial layers and keep them.";
-    text += " Encode again with key frames that fit, and import that:";
-    for (std::size_t track = 0; track < tracks.size(); ++track) {
-      if (!cutting.follows_the_clock(track))
-        text += fmt::format("\n{}", mending_command(tracks[track], times[track], segment_s));
-    }
-    throw BadInput(text);
+    throw BadInput(text + mending_advice(tracks, segment_ms));
   }
   std::vector<SegmentStarts> starts;
   while (starts.size() < tracks.size()) starts.push_back(cutting.starts(starts.size()));

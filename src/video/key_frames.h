@@ -17,4 +17,9 @@ using SegmentStarts = std::vector<std::size_t>;
 std::vector<SegmentStarts> segment_starts(std::span<const VideoTrack> tracks,
                                           std::uint32_t segment_ms);
 
+// A sentence, and a command for each of the `unsound` tracks and any other that would not go with
+// their mended copies.
+std::string mending_advice(std::span<const VideoTrack> tracks, std::uint32_t segment_ms,
+                           std::span<const std::size_t> unsound = {});
+
 }  // namespace layercast::inline real_video

@@ -32,6 +32,14 @@ class WorkFolder {
   std::string name_;
 };
 
+std::size_t frames_found_in(const Path& file) {
+  try {
+    return probe_video(file).frames.size();
+  } catch (const BadInput&) {
+    return 0;
+  }
+}
+
 // Segments differ in size, and may in codec and frame rate, so each is encoded alone.
 class ScreenRecorder {
  public:
@@ -73,6 +81,10 @@ class ScreenRecorder {
     write_file(list, list_);
     run_ffmpeg(file, {"-f", "concat", "-safe", "0", "-i", ffmpeg_url(list), "-c", "copy",
                       ffmpeg_url(whole)});
+    if (const std::size_t found = frames_found_in(whole); found != frames_encoded_) {
+      throw MachineFailure(fmt::format("cannot write {}: {} of {} frames reached the disk",
+                                       file.string(), found, frames_encoded_));
+    }
     std::filesystem::rename(whole, file);
   }
 
@@ -88,7 +100,7 @@ class ScreenRecorder {
     words.insert(words.end(),
                  {"-enc_time_base", "1/90000", "-c:v", "libx264", "-preset", "veryfast"});
     words.insert(words.end(), {"-crf", "16", "-bf", "0", piece});
-    run_ffmpeg(input_, std::move(words));
+    frames_encoded_ += run_ffmpeg(input_, std::move(words));
     list_ += fmt::format("file {}\nduration {}ms\n", in_single_quotes(piece), segment_ms_);
   }
 
@@ -98,6 +110,7 @@ class ScreenRecorder {
   std::uint32_t segment_ms_;
   std::string size_;
   std::size_t frames_ = 0;  // In a whole segment.
+  std::size_t frames_encoded_ = 0;
   std::string list_;
   std::uint32_t segments_ = 0;
 };

@@ -269,3 +269,36 @@ def test_the_ladder_leaves_room_for_the_container(layercast: Program, tmp_path: 
         container = piece.stat().st_size - sum(probed(piece, "packet=size"))
         left = int(most.replace(",", "")) - container - 125 * (int(rate) + int(buffer))
         assert 0 <= left <= 250
+
+
+def test_intra_refresh_is_refused_and_mended(layercast: Program, tmp_path: Path) -> None:
+    options = f"-c:v {H264} -g 30 -tune zerolatency -intra-refresh 1"
+    video = made(tmp_path / "live.mp4", options, "size=320x180:rate=30")
+    refusal = layercast("import", video, "--out", tmp_path / "out", status=2).stderr
+    [keyed] = mended(refusal).values()
+    layercast("import", keyed, "--out", tmp_path / "out")
+    assert [len(pictures(piece)) for piece in (tmp_path / "out/files").iterdir()] == [30] * 4
+
+
+def test_no_command_is_offered_that_loses_frames(layercast: Program, tmp_path: Path) -> None:
+    video, joined = clip(tmp_path / "a.mp4"), tmp_path / "joined.mp4"
+    ffmpeg("-i", video, "-c", "copy", "-seg_duration", 1, "-f", "dash", tmp_path / "a.mpd")
+    *chunks, start = sorted(tmp_path.glob("*.m4s"))
+    joined.write_bytes(b"".join(piece.read_bytes() for piece in [start, *chunks, *chunks]))
+    refusal = layercast("import", joined, "--out", tmp_path / "out", status=2).stderr
+    assert "overlap" in refusal and "\nffmpeg " not in refusal
+
+
+def test_watch_leaves_no_stump_on_a_full_disk(layercast: Program, tmp_path: Path) -> None:
+    if subprocess.run(["unshare", "-rm", "true"]).returncode != 0:
+        pytest.skip("needs a kernel that lets users make namespaces")
+    layercast("import", clip(tmp_path / "a.mp4", width=512), "--out", "out", cwd=tmp_path)
+    layercast("simulate", "out/scenario.toml", "--out", "run", cwd=tmp_path)
+    layercast("watch", "run", "--phone", 0, "--out", "whole.mp4", cwd=tmp_path)
+    room = (tmp_path / "whole.mp4").stat().st_size * 17 // 10
+    script = (
+        f"mkdir disk && mount -t tmpfs -o size={room} none disk &&"
+        ' "$0" watch run --phone 0 --out disk/seat.mp4 >&2; echo $?; ls disk'
+    )
+    command = ["unshare", "-rm", "sh", "-c", script, str(layercast.path)]
+    assert subprocess.check_output(command, cwd=tmp_path, text=True) == "4\n"
