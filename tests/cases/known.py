@@ -17,6 +17,13 @@ OPEN = {
     "S410",
     "S462",
     "S553",
+    "V40",
+    "V41",
+    "V42",
+    "V43",
+    "V44",
+    "V45",
+    "V46",
 }
 
 # Bugs that were found twice: the later ID, and the first.
