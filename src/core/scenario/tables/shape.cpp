@@ -10,6 +10,8 @@ std::vector<std::size_t> Table::columns_of_values(std::size_t first) const {
   std::vector<std::int64_t> lead;
   for (const Row& row :
        std::span(rows).subspan(first, std::min(rows.size() - first, kSampleRows))) {
+    const bool is_odd = row.fields != headings.size() && row.fields != heading_fields_;
+    if (is_odd && !headings.empty()) continue;
     lead.resize(std::max<std::size_t>(lead.size(), row.cells));
     for (std::size_t at = 0; at < row.cells; ++at)
       lead[at] += is_value(cell(row, at)) ? 1 : is_word(cell(row, at)) ? -1 : 0;
