@@ -22,10 +22,17 @@ std::optional<RangeSet> parse(std::string_view message) {
   }
 }
 
+RangeSet hosts_of(const Layout& layout) {
+  RangeSet hosts;
+  for (const Node& node : layout.with_role(RoleKind::kHost)) hosts.add(Range::only(node.index));
+  return hosts;
+}
+
 }  // namespace
 
 RollCall::RollCall(const NodeContext& context)
     : layout_(context.layout),
+      hosts_(hosts_of(layout_)),
       service_(context.network.serve(
           kRollService, [this](std::unique_ptr<Link> link) { accept(std::move(link)); })) {}
 
@@ -36,7 +43,7 @@ void RollCall::accept(std::unique_ptr<Link> link) {
     supervisors_.emplace_back(Range{0, kFirstTowerWriter}, std::move(link));
   } else if (node != nullptr && node->role == RoleKind::kHost) {
     link->set_handlers({.received = [this](std::string_view message) {
-      children_.add(parse(message).value_or(RangeSet()));
+      children_.add(hosts_.shared_with(parse(message).value_or(RangeSet())));
     }});
     supervisors_.emplace_back(Range::only(node->index), std::move(link));
   } else if (node != nullptr && node->role == RoleKind::kTower) {

@@ -46,6 +46,24 @@ TrialOrder order_in(const wire::TrialOrder& message) {
   return order;
 }
 
+void drop_what_other_roles_say(RoleKind role, wire::NodeStatus& status) {
+  if (role != RoleKind::kTower) {
+    status.clear_sent();
+    status.clear_next_slot();
+    status.clear_hindrance();
+    status.clear_serial();
+    status.clear_highest_serial();
+    status.clear_on_air();
+    status.clear_hears_store();
+    status.clear_run_on_air();
+    status.clear_stopped();
+  }
+  if (role != RoleKind::kHost) {
+    status.clear_standstills();
+    status.clear_most_receivers();
+  }
+}
+
 }  // namespace
 
 StatusService::StatusService(const NodeContext& context, Role& role)
@@ -181,6 +199,7 @@ void StatusMonitor::send_order(std::size_t node) {
 void StatusMonitor::hear(NodeState& state, std::string_view message) {
   wire::NodeStatus heard;
   if (!heard.ParseFromArray(message.data(), message.size())) return;
+  drop_what_other_roles_say(state.node.role, heard);
   Airing airing{.next_slot = heard.next_slot(), .hindrance = heard.hindrance()};
   for (const auto& slots : heard.sent()) airing.sent.add({slots.begin(), slots.end()});
   NodeState now{.node = state.node,

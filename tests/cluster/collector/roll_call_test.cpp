@@ -1,0 +1,34 @@
+#include "cluster/collector/roll_call.h"
+
+#include <gtest/gtest.h>
+
+#include "results/format/batch.h"
+#include "support/test_cluster.h"
+
+namespace layercast {
+namespace {
+
+TEST(RollCall, AHostNamesOnlyHostsOfTheLayout) {
+  TestCluster cluster{2};
+  const Layout& layout = cluster.layout();
+  Network collector(cluster.loop, cluster.directory.keys_of("collector-1"));
+  Network tower(cluster.loop, cluster.directory.keys_of("tower-1"));
+  Network host(cluster.loop, cluster.directory.keys_of("host-1"));
+  collector.listen(cluster.node("collector-1"));
+  Metrics metrics;
+  RollCall roll({layout, cluster.node("collector-1"), {}, {}, cluster.loop, collector, metrics});
+  RangeSet told;
+  RollLinks listener(tower, layout,
+                     [&](std::uint32_t, const RangeSet& heard, bool) { told.add(heard); });
+  RollLinks relay(host, layout);
+  const Subscription calls = cluster.loop.every(std::chrono::milliseconds(10), [&] {
+    relay.name(RangeSet({1, kFirstTowerWriter + kTowers}));
+    listener.name(RangeSet({5, 6}));
+    roll.call({});
+  });
+  ASSERT_TRUE(cluster.loop.run_until([&] { return told.contains(1); }, kPatience));
+  EXPECT_EQ(told, RangeSet({0, 2}));
+}
+
+}  // namespace
+}  // namespace layercast
