@@ -41,8 +41,8 @@ bool was_cut_short(const RunSettings& settings, const ClusterDirectory& cluster)
   const Duration limit = std::chrono::seconds(kShortWaitSeconds);
   try {
     const std::vector<KeptRun> runs = store.runs(limit);
-    return std::ranges::count(runs, settings.id, &KeptRun::id) > 0 &&
-           runs.back().id != settings.id &&
+    const auto run = std::ranges::find(runs, settings.id, &KeptRun::id);
+    return run != runs.end() && !run->plans_dropped && runs.back().id != settings.id &&
            store.plans(settings.id, Range::only(settings.scenario.segments - 1), limit)
                .plans.empty();
   } catch (const StoreUnreachable&) {
@@ -149,6 +149,8 @@ class ReportCommand : public Command {
     announce(fmt::format("Fetching run {:016x} into {}.", settings->id, directory_->string()));
     if (has_expired(runs.back())) {
       announce("The collectors have erased its reports, since another directory has had them all.");
+    } else if (runs.back().plans_dropped) {
+      announce("The store has dropped its plans to make room, since another directory has them.");
     }
     return RunDirectory::create(*directory_, *settings);
   }

@@ -158,5 +158,7 @@ def test_a_run_that_a_host_still_owes_stays_until_that_is_written_off(cluster: C
     assert [*cluster.listed()] == [*map(cluster.id_of, ("owed", "2", "3", "4", "5"))]
 
     cluster.fetch("owed", "--wait=10", "--write-off=host-1", "--write-off=host-2")
-    assert [*cluster.listed()] == [*map(cluster.id_of, ("owed", "3", "4", "5"))]
-    assert cluster.gives_whole("3")
+    assert [*cluster.listed()] == [*map(cluster.id_of, ("owed", "2", "3", "4", "5"))]
+    assert cluster.gives_whole("2")
+    cluster.rehearse("6", "7", "8", "9")
+    assert [*cluster.listed()] == [*map(cluster.id_of, "6789")]

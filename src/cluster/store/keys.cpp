@@ -10,6 +10,7 @@ namespace layercast::inline store {
 namespace {
 
 constexpr const char* kUnsettled = "unsettled/";
+constexpr const char* kOnlyPlans = "/plans";
 
 }  // namespace
 
@@ -58,11 +59,12 @@ std::string unsettled_key(const std::string& key, const std::string& value) {
 }
 
 std::string deletion_key(const Deletion& deletion) {
-  return fmt::format("{}{:020}/{:016x}", deletion_keys().begin, deletion.serial, deletion.id);
+  return fmt::format("{}{:020}/{:016x}{}", deletion_keys().begin, deletion.serial, deletion.id,
+                     deletion.only_plans ? kOnlyPlans : "");
 }
 
 Deletion parse_deletion_key(const std::string& key) {
-  Deletion deletion;
+  Deletion deletion{.only_plans = key.ends_with(kOnlyPlans)};
   std::istringstream numbers(key.substr(key.find('/') + 1));
   (numbers >> deletion.serial).ignore() >> std::hex >> deletion.id;
   if (deletion_key(deletion) != key) throw DamagedFile("a record of deletion is damaged");
@@ -70,10 +72,13 @@ Deletion parse_deletion_key(const std::string& key) {
 }
 
 std::vector<KeyRange> covered_by(const Deletion& deletion) {
+  std::vector prefixes{plans_prefix(deletion.id)};
+  if (!deletion.only_plans) {
+    prefixes.insert(prefixes.end(), {run_key(deletion.serial), saved_prefix(deletion.serial),
+                                     settings_prefix(deletion.serial)});
+  }
   std::vector<KeyRange> ranges;
-  for (const std::string& prefix :
-       {plans_prefix(deletion.id), run_key(deletion.serial), saved_prefix(deletion.serial),
-        settings_prefix(deletion.serial)}) {
+  for (const std::string& prefix : prefixes) {
     ranges.push_back(with_prefix(prefix));
     ranges.push_back(with_prefix(kUnsettled + prefix));
   }

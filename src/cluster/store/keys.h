@@ -37,10 +37,12 @@ KeyRange unsettled_keys_of(const std::string& key);
 std::string unsettled_key(const std::string& key, const std::string& value);
 
 // A record is deleted only if one of these covers it, and then stays away whichever disk returns.
-// There is one for each deleted run, and it is kept for good.
+// Each is kept for good.
 struct Deletion {
   std::uint64_t serial = 0;
   RunId id = 0;
+  // The rest stays, so that the run's reports can still be fetched.
+  bool only_plans = false;
 
   bool operator==(const Deletion&) const = default;
 };
@@ -50,7 +52,6 @@ std::string deletion_key(const Deletion& deletion);
 // Throws DamagedFile unless deletion_key() made the key.
 Deletion parse_deletion_key(const std::string& key);
 
-// All that the store has of the run.
 std::vector<KeyRange> covered_by(const Deletion& deletion);
 
 // Adds the record, and the deletion of all that it covers.

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <sstream>
 #include <thread>
 
 #include "cluster/store/messages.h"
@@ -48,13 +49,15 @@ constexpr std::string_view kCollected = "-collected";
 
 KeyRange whole_keys() { return with_prefix("whole/"); }
 
-// Each stands once, in its first place.
-std::vector<RunId> whole_runs_in(const Records& records) {
-  std::vector<RunId> runs;
+// Each stands once, in its first place. A run began before its note, which up to release 0.6.0
+// tells only its time.
+std::vector<WholeRun> whole_runs_in(const Records& records) {
+  std::vector<WholeRun> runs;
   std::set<RunId> seen;
   for (const auto& [key, value] : records) {
-    const RunId run = std::stoull(key.substr(key.rfind('/') + 1), nullptr, 16);
-    if (seen.insert(run).second) runs.push_back(run);
+    WholeRun run{.id = std::stoull(key.substr(key.rfind('/') + 1), nullptr, 16)};
+    if (!(std::istringstream(value) >> run.most_serial)) run.most_serial = serial_in(key);
+    if (seen.insert(run.id).second) runs.push_back(run);
   }
   return runs;
 }
@@ -170,9 +173,11 @@ bool StoreClient::publish(const RunSettings& settings, Duration limit) {
 
 std::vector<KeptRun> StoreClient::runs(Duration limit) {
   std::vector<KeptRun> runs = runs_in(transact_durably(fresh_read(run_keys()), limit));
-  std::multimap<std::uint64_t, RunId> by_old_notes;
+  const std::vector<Deletion> deleted = deletions(limit);
+  std::multimap<std::uint64_t, WholeRun> by_old_notes;
   for (KeptRun& run : runs) {
     run.plans = count_plans(run.id, limit);
+    run.plans_dropped = std::ranges::count(deleted, run.id, &Deletion::id) > 0;
     const Transaction notes{.reads = {with_prefix(saved_prefix(run.serial))}};
     for (const auto& [key, time] : transact(notes, BootClock::now() + limit).records) {
       run.copied_plans = last_number_in(key);
@@ -180,20 +185,20 @@ std::vector<KeptRun> StoreClient::runs(Duration limit) {
       run.plans_saved |= key.ends_with(kPlansSaved);
       if (key.ends_with(kCopied)) continue;
       run.collected = true;
-      if (!key.ends_with(kCollected)) by_old_notes.emplace(std::stoull(time), run.id);
+      if (key.ends_with(kCollected)) continue;
+      by_old_notes.emplace(std::stoull(time), WholeRun{run.id, run.serial, run.serial});
     }
   }
   // Release 0.4.0 had one kind of note, and let every run that had it expire.
-  std::vector<RunId> whole;
-  for (const auto& [time, id] : by_old_notes) whole.push_back(id);
-  for (const RunId id : whole_runs(limit)) {
-    if (!by_old_notes.empty()) std::erase(whole, id);
-    whole.push_back(id);
+  std::vector<WholeRun> whole;
+  for (const auto& [time, run] : by_old_notes) whole.push_back(run);
+  for (const WholeRun& run : whole_runs(runs, deleted, limit)) {
+    if (!by_old_notes.empty()) {
+      std::erase_if(whole, [&](const WholeRun& old) { return old.id == run.id; });
+    }
+    whole.push_back(run);
   }
-  for (KeptRun& run : runs) {
-    const auto place = std::ranges::find(whole, run.id);
-    if (place != whole.end()) run.whole_since = whole.end() - place - 1;
-  }
+  for (KeptRun& run : runs) run.whole_since = whole_since(run.id, whole);
   return runs;
 }
 
@@ -225,26 +230,39 @@ void StoreClient::note(const KeptRun& run, std::string_view kind, Duration limit
 void StoreClient::note_whole(RunId run, Duration limit) {
   for (;;) {
     const Records list = read_durably(whole_keys(), limit);
-    if (std::ranges::count(whole_runs_in(list), run) > 0) return;
+    if (std::ranges::count(whole_runs_in(list), run, &WholeRun::id) > 0) return;
     const std::string last = list.empty() ? whole_keys().begin : list.rbegin()->first;
     const std::uint64_t number = serial_after(list.empty() ? 0 : serial_in(last));
     const std::string key = fmt::format("{}{:020}/{:016x}", whole_keys().begin, number, run);
     const Transaction append{.absent = {{key_after(last), whole_keys().end}},
-                             .puts = {{key, "whole"}}};
+                             .puts = {{key, std::to_string(highest_serial(limit))}}};
     if (!transact_durably(append, limit).empty()) return;
   }
 }
 
-std::vector<RunId> StoreClient::whole_runs(Duration limit) {
-  return whole_runs_in(read_durably(whole_keys(), limit));
+std::vector<WholeRun> StoreClient::whole_runs(Duration limit) {
+  const std::vector<KeptRun> runs = runs_in(transact_durably(fresh_read(run_keys()), limit));
+  return whole_runs(runs, deletions(limit), limit);
 }
 
-void StoreClient::erase(std::span<const KeptRun> runs, Duration limit) {
-  if (runs.empty()) return;
-  for (const KeptRun& run : runs) {
-    Transaction deletion;
-    add_deletion({run.serial, run.id}, deletion);
-    transact_durably(deletion, limit);
+std::vector<WholeRun> StoreClient::whole_runs(std::span<const KeptRun> runs,
+                                              std::span<const Deletion> deleted, Duration limit) {
+  std::map<RunId, std::uint64_t> serials;
+  for (const Deletion& deletion : deleted) serials[deletion.id] = deletion.serial;
+  for (const KeptRun& run : runs) serials[run.id] = run.serial;
+  std::vector<WholeRun> whole = whole_runs_in(read_durably(whole_keys(), limit));
+  for (WholeRun& run : whole) {
+    if (serials.contains(run.id)) run.least_serial = run.most_serial = serials.at(run.id);
+  }
+  return whole;
+}
+
+void StoreClient::erase(std::span<const Deletion> deletions, Duration limit) {
+  if (deletions.empty()) return;
+  for (const Deletion& deletion : deletions) {
+    Transaction transaction;
+    add_deletion(deletion, transaction);
+    transact_durably(transaction, limit);
   }
   const std::uint64_t revision = transact({}, BootClock::now() + limit).revision;
   members_[current_].compact(revision);

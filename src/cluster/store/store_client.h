@@ -19,6 +19,7 @@
 #include "cluster/store/etcd/gateway.h"
 #include "cluster/store/keys.h"
 #include "cluster/store/ledger_quorum.h"
+#include "cluster/store/whole_runs.h"
 #include "core/base/error.h"
 #include "core/base/ranges.h"
 #include "core/coding/plan.h"
@@ -41,9 +42,10 @@ struct KeptRun {
   bool plans_saved = false;
   // A directory has had all that the cluster held of it, after it left the air.
   bool collected = false;
-  // Set once a directory has had it whole: how many other runs have been whole since.
+  // Set once a directory has had it whole: how many later runs have been whole since.
   std::optional<std::size_t> whole_since;
   bool blank = false;  // As in RunSettings.
+  bool plans_dropped = false;
 
   bool operator==(const KeptRun&) const = default;
 };
@@ -105,10 +107,10 @@ class StoreClient {
   // collected, since plans may yet come back from a disk.
   void note_whole(RunId run, Duration limit);
   // Every run that a directory has had whole, deleted or not, in that order. Never stale.
-  std::vector<RunId> whole_runs(Duration limit);
+  std::vector<WholeRun> whole_runs(Duration limit);
   // Call it only while nothing is on air: etcd 3.4 can crash in the compaction that follows.
-  void erase(std::span<const KeptRun> runs, Duration limit);
-  // Of every run that was ever erased, by serial. Never stale, and two ledgers hold each.
+  void erase(std::span<const Deletion> deletions, Duration limit);
+  // All that were ever made, by serial. Never stale, and two ledgers hold each.
   std::vector<Deletion> deletions(Duration limit);
 
   // Stores the proposal unless its segment has a plan, and returns the plan. Throws
@@ -141,6 +143,8 @@ class StoreClient {
 
   // The same for a whole range, page by page, and never stale.
   Records read_durably(KeyRange range, Duration limit);
+  std::vector<WholeRun> whole_runs(std::span<const KeptRun> runs, std::span<const Deletion> deleted,
+                                   Duration limit);
   void note(const KeptRun& run, std::string_view kind, Duration limit);
 
   // What the keys hold, after creating them all unless any exists or a later run has begun.

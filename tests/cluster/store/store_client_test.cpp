@@ -138,11 +138,30 @@ TEST_F(StoreClientTest, WholeRunsKeepTheOrderOfTheirNotesWhateverTheClocksSay) {
   store.gateway(0).transact({.puts = {{"whole/00000099999999999999/0000000000000002", "whole"}}});
   for (const RunId id : {1, 2, 9}) note_whole(id);
 
-  EXPECT_THAT(store.await([&] { return client.whole_runs(kPatience); }), ElementsAre(2, 1, 9));
+  const auto is = [](RunId id) { return testing::Field(&WholeRun::id, id); };
+  EXPECT_THAT(store.await([&] { return client.whole_runs(kPatience); }),
+              ElementsAre(is(2), is(1), is(9)));
   const std::vector<KeptRun> kept = runs();
-  EXPECT_EQ(kept[0].whole_since, 1);
-  EXPECT_EQ(kept[1].whole_since, 2);
+  EXPECT_EQ(kept[0].whole_since, 0);
+  EXPECT_EQ(kept[1].whole_since, 0);
   EXPECT_EQ(kept[2].whole_since, std::nullopt);
+  note_whole(3);
+  EXPECT_EQ(runs()[0].whole_since, 1);
+  EXPECT_EQ(runs()[1].whole_since, 1);
+}
+
+TEST_F(StoreClientTest, ARunOutlastsItsPlans) {
+  const RunSettings first = begin_run(settings_of(1));
+  commit(first.serial, proposal(0, 1));
+  note_collected(runs()[0]);
+  begin_run(settings_of(2));
+  store.await([&] { client.erase(std::vector{Deletion{first.serial, 1, true}}, kPatience); });
+
+  const KeptRun kept = runs()[0];
+  EXPECT_EQ(kept.plans, 0);
+  EXPECT_TRUE(kept.collected && kept.plans_dropped);
+  EXPECT_TRUE(store.await([&] { return client.settings_of(kept, kPatience).has_value(); }));
+  EXPECT_THROW(commit(first.serial, proposal(0, 2)), StoreUnreachable);
 }
 
 TEST_F(StoreClientTest, AnErasedRunLeavesNothingAndGetsNoSecondPlan) {
@@ -150,7 +169,7 @@ TEST_F(StoreClientTest, AnErasedRunLeavesNothingAndGetsNoSecondPlan) {
   commit(first.serial, proposal(0, 1));
   note_collected(runs()[0]);
   begin_run(settings_of(2));
-  store.await([this, spent = std::vector{runs()[0]}] { client.erase(spent, kPatience); });
+  store.await([&] { client.erase(std::vector{Deletion{first.serial, 1}}, kPatience); });
 
   EXPECT_THAT(store.await([&] { return client.deletions(kPatience); }),
               ElementsAre(Deletion{first.serial, 1}));

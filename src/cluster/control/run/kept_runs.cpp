@@ -23,9 +23,12 @@ bool is_obsolete(const KeptRun& run) { return run.blank || (run.collected && has
 
 bool has_expired(const KeptRun& run) { return run.whole_since >= kWholeRunsKept; }
 
-std::vector<RunId> expired(std::vector<RunId> whole) {
-  whole.resize(whole.size() - std::min(whole.size(), kWholeRunsKept));
-  return whole;
+std::vector<RunId> expired(std::span<const WholeRun> whole) {
+  std::vector<RunId> runs;
+  for (const WholeRun& run : whole) {
+    if (whole_since(run.id, whole) >= kWholeRunsKept) runs.push_back(run.id);
+  }
+  return runs;
 }
 
 std::vector<KeptRun> fetchable(std::vector<KeptRun> runs) {
@@ -33,19 +36,20 @@ std::vector<KeptRun> fetchable(std::vector<KeptRun> runs) {
   return runs;
 }
 
-std::vector<KeptRun> spent(std::vector<KeptRun> runs) {
+std::vector<Deletion> spent(std::vector<KeptRun> runs) {
   std::uint64_t plans = 0;
   for (const KeptRun& run : runs) plans += run.plans;
   std::erase_if(runs, std::not_fn(may_leave_the_store));
   std::ranges::stable_sort(runs, std::greater(), [](const KeptRun& run) {
     return std::tuple(run.blank, run.collected, run.whole_since);
   });
-  std::size_t count = 0;
-  while (count < runs.size() && (plans > kMostEarlierPlans || is_obsolete(runs[count]))) {
-    plans -= runs[count++].plans;
+  std::vector<Deletion> deletions;
+  for (const KeptRun& run : runs) {
+    if (!is_obsolete(run) && (plans <= kMostEarlierPlans || run.plans == 0)) continue;
+    deletions.push_back({.serial = run.serial, .id = run.id, .only_plans = !is_obsolete(run)});
+    plans -= run.plans;
   }
-  runs.resize(count);
-  return runs;
+  return deletions;
 }
 
 void refuse_if_crowded(std::span<const KeptRun> runs) {
@@ -67,13 +71,13 @@ void refuse_if_crowded(std::span<const KeptRun> runs) {
 namespace {
 
 // The expired runs of which the store has plans and no key, so that their serials are unknown.
-std::vector<KeptRun> strays(StoreClient& store, std::span<const KeptRun> listed, Duration limit) {
+std::vector<Deletion> strays(StoreClient& store, std::span<const KeptRun> listed, Duration limit) {
   const std::vector<RunId> old = expired(store.whole_runs(limit));
   if (old.empty()) return {};
   std::set<RunId> unlisted(old.begin(), old.end());
   for (const KeptRun& run : listed) unlisted.erase(run.id);
   for (const Deletion& deletion : store.deletions(limit)) unlisted.erase(deletion.id);
-  std::vector<KeptRun> runs;
+  std::vector<Deletion> runs;
   for (const RunId id : unlisted) {
     if (store.count_plans(id, limit) > 0) runs.push_back({.id = id});
   }

@@ -1,8 +1,8 @@
 // The runs that a cluster keeps for an operator to fetch. A run is *collected* once it has left the
 // air, and some directory holds all that the cluster has of it. It is *whole* if no host owes that
-// directory a report either. The store lists the whole runs in order, and all but the last few have
-// *expired*. Only an expired run leaves the collectors. Only a collected one leaves the store, or
-// one that lacks just the third collector's word for that: see KeptRun::plans_saved.
+// directory a report either. It has *expired* once a few runs that began later have been whole
+// since. Only an expired run leaves the collectors and the store. Until then just its plans may go,
+// if it is collected or lacks only the third collector's word for that: see KeptRun::plans_saved.
 #pragma once
 
 #include <cstdint>
@@ -22,16 +22,16 @@ inline constexpr std::uint64_t kMostEarlierPlans = 5000;
 bool has_expired(const KeptRun& run);
 
 // Of the store's list of whole runs, those whose reports the collectors may erase.
-std::vector<RunId> expired(std::vector<RunId> whole);
+std::vector<RunId> expired(std::span<const WholeRun> whole);
 
 // Without the blank ones. Nor those that have expired, unless the store has plans of them that
 // nobody has fetched.
 std::vector<KeptRun> fetchable(std::vector<KeptRun> runs);
 
-// Those that are to go when another run starts: the ones that are not fetchable, and as many more
-// as the limit demands: the whole ones in their order, the other collected ones, and then those
-// whose plans are saved, each oldest first.
-std::vector<KeptRun> spent(std::vector<KeptRun> runs);
+// What is to go when another run starts: the runs that are not fetchable, and the plans of as many
+// more as the limit demands: the whole ones in their order, the other collected ones, and then
+// those whose plans are saved, each oldest first.
+std::vector<Deletion> spent(std::vector<KeptRun> runs);
 
 // Throws MachineFailure, naming the runs to fetch, if those that must stay are over the
 // limit. They are given oldest first.

@@ -38,7 +38,10 @@ class LedgerSyncTest : public testing::Test {
     return ids;
   }
   void erase_oldest() {
-    store.await([&] { client.erase(std::vector{client.runs(kPatience).front()}, kPatience); });
+    store.await([&] {
+      const KeptRun run = client.runs(kPatience).front();
+      client.erase(std::vector{Deletion{run.serial, run.id}}, kPatience);
+    });
   }
   bool ledgers_agree() {
     const auto agree = [&] {

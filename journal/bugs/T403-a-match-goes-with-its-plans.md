@@ -1,0 +1,19 @@
+# T403: A whole match cannot be fetched again once one more run has begun
+
+Status: fixed
+Found by: an independent tester, a model.
+
+## How it showed
+After a run of 5,400 segments and a short one, the match was not listed, and none of its 10,800 outcomes could be fetched.
+
+## Cause
+To make room, the store deleted the run's key and settings with its plans.
+
+## Fix
+A record of deletion can cover the plans alone. The rest goes when the run expires.
+
+## Cost
+The store keeps such a run's settings for longer. A new copy has every outcome, but no plans.
+
+## Test
+`StoreClientTest.ARunOutlastsItsPlans`, and the model in `kept_runs_test.cpp`.
