@@ -7,9 +7,7 @@ The patches `unfinished-*.patch` hold fixes that were begun and not checked. Eac
 
 ## A. Nothing acknowledged is lost
 
-- ★ T401: Fetching four earlier runs erases the latest, and its late reports are thrown away
 - ★ T501: Going back to 0.5.0 for a few seconds drops every acknowledged report
-- ★ T403: A whole match cannot be fetched again once one more run has begun
 - ★ KA1: A host that gets SIGTERM ends with a report undelivered
 - ★ T502: A run that 0.5.0 stored as `broken` now reads `incomplete`
 - S553: At the brief's scale, acknowledged reports cannot be copied
@@ -55,8 +53,6 @@ The patches `unfinished-*.patch` hold fixes that were begun and not checked. Eac
 - ★ T302: After a failed `stop`, the run's faults are dropped in silence, and it is a green `kept`
 - ★ T303: Faults that never struck are logged as struck and seen through
 - ★ T512: A fault at a host that was left out counts as tried
-- ★ T922: One host's keys take both towers off air with two roll messages
-- ★ T314: A host's keys can end the operator's run
 - ★ T313: A run that cannot start ends the one on air, if a cut-off host knows an older run
 - ★ T308: Towers that reach only one member pass `status` and the trial
 - ★ T404: `run` ends the run on air although the collectors are known to be full
