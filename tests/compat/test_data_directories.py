@@ -116,6 +116,8 @@ def test_a_run_is_fetched_whole_from_upgraded_nodes(
         assert len(plans) == 8 and plans_in(copy) == plans
         assert layercast("export", copy) == (tmp_path / "export.csv").read_text()
     assert not [*disks.glob("*/etcd"), *disks.glob("*/saved-log"), *disks.glob("*/*.damaged*")]
+    # T501. Releases 0.5.0 and 0.6.0 start on any label up to format 4.
+    assert min(json.loads(label.read_text())["format"] for label in disks.glob("*/node*.json")) > 4
 
 
 def test_a_run_that_only_the_old_collectors_call_collected_outlasts_four_more(

@@ -8,6 +8,7 @@
 
 #include "cluster/collector/messages.h"
 #include "core/base/error.h"
+#include "results/format/envelope.h"
 #include "results/storage/damaged_files.h"
 
 namespace layercast::inline collector {
@@ -24,6 +25,7 @@ std::size_t copy_whole_reports(const Path& damaged, ReportStore& fresh) {
     bytes = 0;
   };
   scavenge_reports(damaged, [&](Report report) {
+    refuse_if_newer(report);
     if (!flaw_in(report)) bytes += reports.emplace_back(std::move(report)).bytes.size();
     if (bytes >= kBytesPerCommit) commit();
   });

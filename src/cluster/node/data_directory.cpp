@@ -13,13 +13,17 @@
 
 #include "core/base/error.h"
 #include "core/coding/checksum.h"
+#include "results/format/versions.h"
 
 namespace layercast::inline node {
 namespace {
 
 using Json = nlohmann::json;
 
-constexpr unsigned kFormat = 4;
+constexpr unsigned kFormat = 6;
+static_assert(kFormat >= kReportFormat,
+              "the label must keep out releases that cannot read reports");
+constexpr unsigned kFirstFormatWithChecksum = 4;
 // The first is the one that earlier releases read.
 constexpr std::array kLabelFiles{"node.json", "node-copy.json"};
 // Stands in for labels that were refused, so that a directory is still a node's once they are
@@ -56,7 +60,9 @@ std::string text_of_label(const Path& file) {
 std::optional<Json> read_label(const Path& file) {
   const Json label = Json::parse(text_of_label(file), nullptr, /*allow_exceptions=*/false);
   if (!label.contains("format") || !label["format"].is_number()) return std::nullopt;
-  const bool sealed = label["format"] == kFormat || label.contains("checksum");
+  const Json& format = label["format"];
+  const bool sealed =
+      (format >= kFirstFormatWithChecksum && format <= kFormat) || label.contains("checksum");
   if (sealed && label != with_checksum(label)) return std::nullopt;
   return label;
 }

@@ -13,7 +13,7 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::uint32_t kFormat = 4;
+constexpr std::uint32_t kFormat = 5;
 
 constexpr std::array<std::string_view, 3> kAssumptionNames{"none", "frozen", "independent"};
 

@@ -50,9 +50,9 @@ HostClocks::HostClocks(const RunSettings& settings, const Holdings& holdings,
 
 void HostClocks::note_freeze(Batch& batch) const {
   const auto frozen = frozen_.find({batch.host, batch.incarnation});
-  if (frozen != frozen_.end() && frozen->second.contains(batch.segment)) {
-    batch.mark_frozen(targets_by_seat(settings_, batch.host, batch.segment));
-  }
+  if (frozen == frozen_.end() || !frozen->second.contains(batch.segment)) return;
+  if (batch.format == kFormatOf05) return batch.mark_absent(Absence::kPaused);
+  batch.mark_frozen(targets_by_seat(settings_, batch.host, batch.segment));
 }
 
 std::span<const ClockReading> HostClocks::readings_after(const Batch& batch) const {

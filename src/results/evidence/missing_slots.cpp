@@ -135,13 +135,13 @@ class Witnesses {
 
   // That looks just like a failed feed beside a tower that has lost the collectors.
   bool may_share_a_zone_with_all_collectors(const Batch& batch) const {
-    return !towers_.believes_lone_collectors && towers_.collectors == 0 &&
+    return towers_.format > kFormatOf05 && towers_.collectors == 0 &&
            batch.collectors_heard == kAllCollectors && unwitnessed_of(batch).empty();
   }
 
   Doubt doubt_without_a_claim(const Batch& batch) const {
     if (is_off_air()) return Doubt::kNone;
-    if (batch.excuse == Excuse::kCutWithRelays) {
+    if (batch.excuse == Excuse::kCutWithRelays && towers_.format > kFormatOf05) {
       const RangeSet& slots = batch.missing_slots.empty() ? unwitnessed_ : batch.missing_slots;
       if (slots.shared_with(lacked_outside_).empty()) return Doubt::kRackOrUplink;
     }

@@ -40,8 +40,8 @@ struct TowersWord {
   // The hosts whose batches name no collector that they heard.
   std::set<std::uint32_t> deaf_hosts;
   Sightings sightings;
-  // Rule 7 below came after format 4, whose runs keep their verdicts.
-  bool believes_lone_collectors = false;
+  // The run's. Rule 7 below and the doubt of rule 4 came after kFormatOf05.
+  int format = kReportFormat;
 
   void add(const SendRecord& record);
   void add(const Batch& batch);

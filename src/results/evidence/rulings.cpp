@@ -5,21 +5,15 @@
 #include "results/evidence/format_1/witness_rule.h"
 #include "results/evidence/format_2/cut_rule.h"
 #include "results/evidence/format_3/excuse_rule.h"
-#include "results/format/envelope.h"
 
 namespace layercast::inline results {
-namespace {
-
-constexpr int kFirstFormatWithRolls = 5;
-
-}  // namespace
 
 Rulings::Rulings(const RunSettings& settings, const Holdings& holdings,
                  const SegmentClaims& records, const Consult& consult)
     : settings_(settings),
       formats_(records.formats),
       absences_(settings, holdings, records.incarnations) {
-  if (!formats_.empty() && *formats_.begin() >= kFirstFormatWithRolls) {
+  if (!formats_.empty() && *formats_.begin() >= kFormatOf06) {
     lost_.emplace(settings, holdings, records.incarnations, absences_.gaps(),
                   [&](std::uint32_t segment) { return consult(segment).towers.sightings; });
   }
@@ -39,6 +33,7 @@ Rulings::Rulings(const RunSettings& settings, const Holdings& holdings,
 SegmentOutcomes Rulings::on(std::uint32_t segment, SegmentClaims claims,
                             const Consult& consult) const {
   std::set<int> earlier = claims.formats.empty() ? formats_ : claims.formats;
+  const int format = earlier.empty() ? kReportFormat : *earlier.begin();
   earlier.erase(earlier.lower_bound(kOldestFormatOfTodaysRule), earlier.end());
   const std::uint32_t budget = settings_.scenario.budget;
   WhileDown while_down;
@@ -51,12 +46,14 @@ SegmentOutcomes Rulings::on(std::uint32_t segment, SegmentClaims claims,
   } else if (earlier.contains(3)) {
     while_down.outcome = apply_excuse_rule(claims.batches, claims.towers, budget);
   } else {
-    claims.towers.believes_lone_collectors = claims.formats.contains(kOldestFormatOfTodaysRule);
     while_down = absences_.weigh(segment, claims.batches, [&](std::uint32_t other) {
-      return other == segment ? claims.towers : consult(other).towers;
+      TowersWord word = other == segment ? claims.towers : consult(other).towers;
+      word.format = format;
+      return word;
     });
     // No node knows of it, so its run may have been replaced before then.
-    if (segment >= absences_.segments_recorded() && while_down.doubt == Doubt::kNoTower) {
+    if (format > kFormatOf05 && segment >= absences_.segments_recorded() &&
+        while_down.doubt == Doubt::kNoTower) {
       return {.segment = segment, .hosts = std::vector<HostOutcomes>(settings_.hosts)};
     }
   }

@@ -2,6 +2,7 @@
 // works on copies, and gives SegmentOutcomes.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -13,6 +14,7 @@
 #include "core/phone/outcome.h"
 #include "os/clock_reading.h"
 #include "results/format/histogram.h"
+#include "results/format/versions.h"
 #include "results/format/witness_evidence.h"
 
 namespace layercast::inline results {
@@ -139,8 +141,17 @@ struct Incarnation {
   // The run's, which orders runs. 0 for a tower, and if it is not known.
   std::uint64_t serial = 0;
 
+  // It keeps the one in which it was first sealed, as batches and towers' records do.
+  int format = kReportFormat;
+
   bool operator==(const Incarnation&) const = default;
 };
+
+// That of the release which played the run. An upgraded node may have added records since.
+inline int format_of_run(std::span<const Incarnation> records) {
+  return records.empty() ? kReportFormat
+                         : std::ranges::min_element(records, {}, &Incarnation::format)->format;
+}
 
 // What a host says kept a segment's missing slots from it, or else those that came too late.
 enum class Excuse : std::uint8_t {
@@ -245,6 +256,8 @@ struct Batch {
   // The hosts that had a link to its feed at any time while the block was on its way.
   RangeSet children;
 
+  int format = kReportFormat;
+
   // Its outcomes depend on what other nodes say of its slots.
   bool needs_witnesses() const {
     return !missing_slots.empty() || excuse != Excuse::kNone || partly_away ||
@@ -302,6 +315,8 @@ struct SendRecord {
   RangeSet children;
   // ...and the nodes that had one to a collector.
   Roll roll;
+
+  int format = kReportFormat;
 
   bool operator==(const SendRecord&) const = default;
 };

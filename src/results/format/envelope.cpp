@@ -28,10 +28,10 @@ std::string checksum_of(const ReportKey& key, std::string_view content) {
 
 }  // namespace
 
-Report wrap(const ReportKey& key, std::string_view message) {
+Report wrap(const ReportKey& key, std::string_view message, int format) {
   const std::string frame = compress(message);
   const bool shrank = frame.size() < message.size();
-  std::string content{kReportFormat, shrank ? kZstd : kPlain};
+  std::string content{static_cast<char>(format), shrank ? kZstd : kPlain};
   content += shrank ? std::string_view(frame) : message;
   return {key, checksum_of(key, content) + content};
 }
@@ -46,10 +46,15 @@ bool is_whole(const Report& report) {
          bytes.starts_with(checksum_of(report.key, bytes.substr(kChecksumBytes)));
 }
 
+void refuse_if_newer(const Report& report) {
+  if (report.bytes.size() < kEnvelopeBytes || format_of(report) <= kReportFormat) return;
+  if (is_whole(report)) refuse_newer_format("a report", format_of(report), kReportFormat);
+}
+
 std::string unwrap(const Report& report) {
   if (!is_whole(report)) throw BadInput("a report fails its checksum");
   const std::string_view bytes = report.bytes;
-  refuse_newer_format("a report", format_of(report), kReportFormat);
+  refuse_if_newer(report);
   const std::string_view message = bytes.substr(kEnvelopeBytes);
   return bytes[kChecksumBytes + 1] == kZstd ? decompress(message, "a report")
                                             : std::string(message);

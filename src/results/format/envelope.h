@@ -12,14 +12,13 @@
 
 namespace layercast::inline results {
 
-inline constexpr char kReportFormat = 5;
-// From this one on, a format only adds claims, and one rule weighs them all.
-inline constexpr char kOldestFormatOfTodaysRule = 4;
-
-Report wrap(const ReportKey& key, std::string_view message);
+Report wrap(const ReportKey& key, std::string_view message, int format = kReportFormat);
 
 // Whether the bytes are whole, and those of the key.
 bool is_whole(const Report& report);
+
+// Throws BadInput if it is whole, and a later release wrote it. That is no damage.
+void refuse_if_newer(const Report& report);
 
 // Throws BadInput unless the bytes are whole, in a known format, and those of the key.
 std::string unwrap(const Report& report);

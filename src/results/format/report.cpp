@@ -190,7 +190,8 @@ Batch unseal_batch(const Report& report) {
           .latencies = unpack(sealed.latencies()),
           .feed_delays = unpack(sealed.feed_delays()),
           .acknowledgement_times = unpack(sealed.acknowledgement_times()),
-          .children = from_stored(sealed.children())};
+          .children = from_stored(sealed.children()),
+          .format = format_of(report)};
 }
 
 SendRecord unseal_send_record(const Report& report) {
@@ -206,7 +207,8 @@ SendRecord unseal_send_record(const Report& report) {
           from_stored(sealed.late_slots()),
           from_stored(sealed.blind_slots()),
           from_stored(sealed.children()),
-          unpack(sealed.roll())};
+          unpack(sealed.roll()),
+          format_of(report)};
 }
 
 Incarnation unseal_incarnation(const Report& report) {
@@ -217,6 +219,7 @@ Incarnation unseal_incarnation(const Report& report) {
   incarnation.run_segments = sealed.run_segments();
   incarnation.leeway = sealed.leeway();
   incarnation.serial = sealed.serial();
+  incarnation.format = format_of(report);
   if (sealed.has_mark()) {
     const auto& mark = sealed.mark();
     require(mark.frozen_begin() <= mark.frozen_end());
@@ -275,8 +278,8 @@ Report seal(const Batch& batch) {
   pack(batch.feed_delays, *sealed.mutable_feed_delays());
   pack(batch.acknowledgement_times, *sealed.mutable_acknowledgement_times());
   if (!batch.children.empty()) *sealed.mutable_children() = to_stored(batch.children);
-  return wrap({batch.run, batch.host, batch.incarnation, batch.segment},
-              sealed.SerializeAsString());
+  return wrap({batch.run, batch.host, batch.incarnation, batch.segment}, sealed.SerializeAsString(),
+              batch.format);
 }
 
 Report seal(const SendRecord& record) {
@@ -289,7 +292,7 @@ Report seal(const SendRecord& record) {
   *sealed.mutable_children() = to_stored(record.children);
   pack(record.roll, *sealed.mutable_roll());
   return wrap({record.run, record.writer, record.incarnation, record.segment},
-              sealed.SerializeAsString());
+              sealed.SerializeAsString(), record.format);
 }
 
 Report seal(const Incarnation& incarnation) {
@@ -328,7 +331,7 @@ Report seal(const Incarnation& incarnation) {
     }
   }
   return wrap({incarnation.run, incarnation.host, incarnation.id, kIncarnationRecord},
-              sealed.SerializeAsString());
+              sealed.SerializeAsString(), incarnation.format);
 }
 
 std::variant<Batch, SendRecord, Incarnation> unseal(const Report& report) {

@@ -26,6 +26,7 @@ OutcomeReader::Contents OutcomeReader::contents_of(std::uint32_t segment) {
   const ReportUnion::Segment found = reports_.of_segment(segment, damage_.unreadable_stores);
   Contents contents{.lost = found.lost, .is_damaged = found.is_mislisted || !found.lost.empty()};
   for (const Report& report : found.reports) {
+    refuse_if_newer(report);
     try {
       std::visit([&](auto claim) { contents.claims.add(std::move(claim)); }, unseal(report));
       if (report.key.host < kFirstTowerWriter) contents.claims.formats.insert(format_of(report));

@@ -30,7 +30,7 @@ struct Damage {
 // that is written off.
 class OutcomeReader {
  public:
-  // Keeps a reference to the directory. Throws BadInput for a store in a newer format.
+  // Keeps a reference to the directory. Throws BadInput for a store or a report in a newer format.
   explicit OutcomeReader(const RunDirectory& run);
 
   SegmentOutcomes read(std::uint32_t segment);

@@ -169,9 +169,9 @@ void verify_rows(Database& database) {
     }
     key.segment = row.getColumn(2).getUInt();
     listed.remove(Range::only(key.segment));
-    if (!is_whole({key, row.getColumn(3).getString()})) {
-      throw DamagedFile("a stored report fails its checksum");
-    }
+    const Report report{key, row.getColumn(3).getString()};
+    if (!is_whole(report)) throw DamagedFile("a stored report fails its checksum");
+    refuse_if_newer(report);
   }
   for (const auto& [numbers, list] : lists) {
     if (!list.second.empty()) throw DamagedFile("a listed report is gone");

@@ -4,6 +4,7 @@
 
 #include "cluster/collector/archive.h"
 #include "cluster/collector/fixtures.h"
+#include "results/format/envelope.h"
 #include "support/lower_limit.h"
 
 namespace layercast {
@@ -266,6 +267,18 @@ TEST_F(Collectors, OneThatStartsOnAFullDiskServesWhatItHasAndStoresWhenThereIsRo
   host.reporter->begin(kRun, 0);
   EXPECT_TRUE(eventually([&] { return on_disk(file_of(0)) == 2; }));
   EXPECT_EQ(damaged_files_beside(file_of(0)), 0);
+}
+
+// T501.
+TEST_F(Collectors, AReportInANewerFormatIsNoDamage) {
+  make_directory(file_of(0).parent_path());
+  const Report newer = wrap({kRun, 0, 1, 0}, "", kReportFormat + 1);
+  ReportStore(file_of(0), ReportStore::Access::kReadWrite).add({&newer, 1});
+
+  start(0);
+  EXPECT_THROW(wait_for(kPatience), BadInput);
+  EXPECT_EQ(damaged_files_beside(file_of(0)), 0);
+  EXPECT_EQ(ReportStore(file_of(0), ReportStore::Access::kReadOnly).find(newer.key), newer);
 }
 
 TEST_F(Collectors, AFileInANewerFormatIsRefusedAndLeftAlone) {

@@ -1,0 +1,16 @@
+// The formats of reports. A run is judged by the rules of its own, so a rule that would change what
+// a release has stored comes with a new one.
+#pragma once
+
+namespace layercast::inline results {
+
+inline constexpr int kReportFormat = 6;
+
+// Those of releases 0.5 and 0.6.
+inline constexpr int kFormatOf05 = 4;
+inline constexpr int kFormatOf06 = 5;
+
+// Each earlier one has a rule of its own, in evidence/format_N.
+inline constexpr int kOldestFormatOfTodaysRule = kFormatOf05;
+
+}  // namespace layercast::inline results
