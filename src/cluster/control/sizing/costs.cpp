@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
-#include <map>
+#include <set>
 #include <tuple>
 
-#include "cluster/control/sizing/weather.h"
+#include "cluster/control/sizing/dearest_segments.h"
 #include "cluster/store/store_client.h"
 #include "core/coding/encoder.h"
 #include "core/planner/run/planner_memory.h"
@@ -27,11 +27,15 @@ constexpr Duration kLongestSampling = 200ms;
 // Of the machine. From there on, phones are timed on all its cores at once.
 constexpr double kBusyShare = 0.4;
 
+EncodedSegment encode(const Planner& planner, std::uint32_t segment) {
+  const std::vector<Bytes> layers = read_layers(planner.scenario(), segment);
+  return {planner.plan(1, segment, layers), layers};
+}
+
 // A pilot warms the caches, and tells how many phones there is time for.
 PhoneCost time_phones(const Planner& planner, std::uint32_t segment, TrialSize size) {
   const Scenario& scenario = planner.scenario();
-  const std::vector<Bytes> layers = read_layers(scenario, segment);
-  const EncodedSegment encoded(planner.plan(1, segment, layers), layers);
+  const EncodedSegment encoded = encode(planner, segment);
   const Duration pilot = time_segment(scenario, encoded, {kFewestSampledPhones}).cpu;
   size.phones = std::clamp<std::int64_t>(kLongestSampling / std::max(pilot, Duration(1)),
                                          kFewestSampledPhones, kMostSampledPhones);
@@ -41,6 +45,7 @@ PhoneCost time_phones(const Planner& planner, std::uint32_t segment, TrialSize s
 struct Dearest {
   std::uint32_t segment = 0;
   PhoneCost phone;
+  std::uint32_t for_a_phone = 0;
 };
 
 // Cores share caches, and two may be threads of one, so a phone costs more on a busy machine.
@@ -49,19 +54,32 @@ Dearest measure_phone_cost(const Machine& machine, const Planner& planner) {
   TrialSize size;
   PhoneCost alone;
   std::uint32_t dearest = 0;
-  std::set<std::uint32_t> candidates = candidates_for_dearest(planner);
-  candidates.merge(largest_in_each_weather(planner));
-  for (const std::uint32_t segment : candidates) {
+  const DearestSegments found = find_dearest_segments(planner);
+  for (const std::uint32_t segment : found.for_the_crowd) {
     const PhoneCost cost = time_phones(planner, segment, size);
     if (cost.cores > alone.cores) std::tie(alone, dearest) = std::pair(cost, segment);
   }
   size.threads = std::ceil(machine.cores);
   const bool is_busy = phones * alone.cores > kBusyShare * machine.cores;
-  return {dearest, is_busy ? time_phones(planner, dearest, size) : alone};
+  return {dearest, is_busy ? time_phones(planner, dearest, size) : alone, found.for_a_phone};
 }
 
 std::uint32_t sampled_segment(const Scenario& scenario, std::uint64_t sample) {
   return (2 * sample + 1) * scenario.segments / 2 / kSampledPlans;
+}
+
+// The one that sends the most bytes.
+std::uint32_t fullest_segment(const Planner& planner) {
+  const PlannedRun& run = planner.memory().run();
+  std::pair<std::uint64_t, std::uint32_t> fullest;
+  for (std::size_t index = 0; index < run.classes().size(); ++index) {
+    const SizeClass& alike = run.classes()[index];
+    std::uint64_t bytes = 0;
+    for (std::size_t layer = 0; layer < alike.sizes.size(); ++layer)
+      bytes += run.split(index).sent[layer] ? alike.sizes[layer] : 0;
+    fullest = std::max(fullest, {bytes, alike.segment});
+  }
+  return fullest.second;
 }
 
 Duration measure_encoding_cost(const Planner& planner) {
@@ -92,47 +110,12 @@ Duration measure_planning_cost(const Planner& planner) {
 
 }  // namespace
 
-// Hashing goes with a layer's size, and solving with up to its square, over the layers up to some
-// group's target or over all. A layer that is shed costs nothing, so the largest segment need not
-// be the dearest.
-std::set<std::uint32_t> candidates_for_dearest(const Planner& planner) {
-  struct Largest {
-    double load = -1;
-    std::uint32_t segment = 0;
-  };
-  const Scenario& scenario = planner.scenario();
-  const PlannedRun& run = planner.memory().run();
-  const Video& video = scenario.video;
-  std::set<std::size_t> tops;
-  for (const Group& group : scenario.groups)
-    tops.insert({scenario.target_in_plan(group), scenario.ladder_of(group).end});
-  std::map<std::pair<std::size_t, int>, Largest> largest;
-  for (std::size_t index = 0; index < run.classes().size(); ++index) {
-    const SizeClass& alike = run.classes()[index];
-    double bytes = 0;
-    double squares = 0;
-    for (std::size_t layer = 0; layer < alike.sizes.size(); ++layer) {
-      const double size = run.split(index).sent[layer] ? alike.sizes[layer] : 0;
-      // A phone decodes one stream, and of renditions only one.
-      const VideoStream& stream = video.streams[video.stream_of(layer)];
-      if (stream.renditions || layer == stream.first) bytes = squares = 0;
-      bytes += size;
-      squares += size * size;
-      if (!tops.contains(layer + 1)) continue;
-      for (const auto& [power, load] : {std::pair(1, bytes), std::pair(2, squares)}) {
-        Largest& so_far = largest[{layer, power}];
-        if (load > so_far.load) so_far = {load, alike.segment};
-      }
-    }
-  }
-  std::set<std::uint32_t> segments;
-  for (const auto& [measure, one] : largest) segments.insert(one.segment);
-  return segments;
-}
-
 std::size_t largest_stored_plan(const Planner& planner) {
+  std::set<std::uint32_t> segments{fullest_segment(planner)};
+  for (std::uint64_t sample = 0; sample < kSampledPlans; ++sample)
+    segments.insert(sampled_segment(planner.scenario(), sample));
   std::size_t bytes = 0;
-  for (const std::uint32_t segment : candidates_for_dearest(planner)) {
+  for (const std::uint32_t segment : segments) {
     const Plan plan = planner.plan(1, segment, read_layers(planner.scenario(), segment));
     bytes = std::max(bytes, stored_size(plan));
   }
@@ -144,16 +127,16 @@ Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_
   const Duration planning = measure_planning_cost(planner);
   const Dearest dearest = measure_phone_cost(machine, planner);
   const Scenario& scenario = planner.scenario();
-  const std::vector<Bytes> layers = read_layers(scenario, dearest.segment);
-  const EncodedSegment encoded(planner.plan(1, dearest.segment, layers), layers);
+  const EncodedSegment encoded = encode(planner, dearest.segment);
+  const EncodedSegment for_a_phone = encode(planner, dearest.for_a_phone);
   return {.phone = dearest.phone,
           .planning = planning,
           .stored_plan = largest_stored_plan(planner),
           .encoding = measure_encoding_cost(planner),
           .receiver = time_receivers(scenario, encoded, receivers, dearest.phone.cpu),
-          .dearest_phone = time_dearest_phone(scenario, encoded, Scratch::kAmple),
+          .dearest_phone = time_dearest_phone(scenario, for_a_phone, Scratch::kAmple),
           .dearest_lone_phone = leaves_a_phone_alone(scenario.phones(), receivers)
-                                    ? time_dearest_phone(scenario, encoded, Scratch::kLean)
+                                    ? time_dearest_phone(scenario, for_a_phone, Scratch::kLean)
                                     : Duration()};
 }
 

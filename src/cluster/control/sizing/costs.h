@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <set>
 
 #include "cluster/control/sizing/trial_receivers.h"
 #include "cluster/control/sizing/trial_segment.h"
@@ -37,10 +36,7 @@ Plan dearest_plan(const Planner& planner);
 // What one needs here to plan and encode.
 double cores_of_a_tower(const Planner& planner);
 
-// The most bytes that the plan of a dear segment takes in the store.
+// The most bytes that the plan of the fullest segment, or of a few others, takes in the store.
 std::size_t largest_stored_plan(const Planner& planner);
-
-// The few segments whose sizes could make them the dearest.
-std::set<std::uint32_t> candidates_for_dearest(const Planner& planner);
 
 }  // namespace layercast::inline control

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "cluster/control/sizing/weather.h"
 #include "core/base/error.h"
 #include "core/scenario/load.h"
 #include "core/scenario/source.h"
@@ -239,20 +238,6 @@ TEST(Sizing, TimesRealReceiversAndLeavesNoneBehind) {
   EXPECT_EQ(read_file("/proc/thread-self/children"), "");
 }
 
-TEST(Sizing, SamplesEachKindOfWeatherEvenInALongRun) {
-  const TemporaryDirectory folder;
-  write_file(folder / "cell.toml", R"(budget = 100
-segments = 100000
-spread_ms = 0
-video.layer_packets = [20]
-group = [{name = "all", phones = 1, target_layer = 1, loss = 0.001}]
-event = [{at_s = 77, for_s = 1, group = "all", loss = 0.2},
-         {at_s = 9001, for_s = 1, group = "all", loss = 0.9}])");
-  EXPECT_THAT(
-      largest_in_each_weather(Planner(load_scenario({.file = folder / "cell.toml"}).scenario)),
-      testing::IsSupersetOf({0, 77, 9001}));
-}
-
 TEST(Sizing, OnlySegmentsPastPlanAheadCostPlanningOnAir) {
   const auto planning_with = [](const std::string& setting) {
     const Scenario scenario =
@@ -264,37 +249,6 @@ TEST(Sizing, OnlySegmentsPastPlanAheadCostPlanningOnAir) {
   EXPECT_EQ(planning_with("segments=2"), 0s);
   EXPECT_GT(planning_with("video.variation=0"), 0s);
   EXPECT_GT(planning_with("video.variation=0.3"), 0s);
-}
-
-TEST(Sizing, SamplesTheDearestSegmentWhereverItLies) {
-  const TemporaryDirectory folder;
-  write_file(folder / "sizes.csv", "layer1,layer2\n100,100\n100,100\n900,100\n100,100\n100,5000\n");
-  write_file(folder / "cell.toml", R"(budget = 100
-segments = 5
-[video]
-sizes = "sizes.csv"
-[[group]]
-name = "all"
-phones = 1
-target_layer = 1
-loss = 0.1)");
-  EXPECT_THAT(
-      candidates_for_dearest(Planner(load_scenario({.file = folder / "cell.toml"}).scenario)),
-      testing::IsSupersetOf({2, 4}));
-}
-
-TEST(Sizing, SamplesTheLargestSegmentThatIsSentWholeThoughALargerOneSheds) {
-  Scenario scenario{.segments = 1000,
-                    .packet_bytes = 100,
-                    .budget = 100,
-                    .groups = {{.name = "all", .phones = 1, .target_layer = 2}}};
-  scenario.video.sizes.assign(scenario.segments, {500, 1000});
-  scenario.shed_peaks = true;
-  scenario.video.sizes[30] = {500, 8000};
-  scenario.video.sizes[700] = {600, 50'000};
-  const Planner planner(scenario);
-  ASSERT_EQ(layers_sent(planner.plan(1, 700, read_layers(scenario, 700)).allocation), 1);
-  EXPECT_THAT(candidates_for_dearest(planner), testing::Contains(30));
 }
 
 TEST(Sizing, MeasuresACrowdThatKeepsEveryCoreBusy) {
