@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "core/base/error.h"
+#include "results/evidence/lost_hosts.h"
 #include "results/format/batch.h"
 #include "results/format/report.pb.h"
 #include "results/format/stored_ranges.h"
@@ -42,9 +43,12 @@ void RollCall::accept(std::unique_ptr<Link> link) {
   if (link->peer() == kOperator) {
     supervisors_.emplace_back(Range{0, kFirstTowerWriter}, std::move(link));
   } else if (node != nullptr && node->role == RoleKind::kHost) {
-    link->set_handlers({.received = [this](std::string_view message) {
-      children_.add(hosts_.shared_with(parse(message).value_or(RangeSet())));
-    }});
+    link->set_handlers(
+        {.received = [this, own = as_searching(node->index)](std::string_view message) {
+          const RangeSet named = parse(message).value_or(RangeSet());
+          children_.add(hosts_.shared_with(named));
+          if (named.contains(own)) children_.add(Range::only(own));
+        }});
     supervisors_.emplace_back(Range::only(node->index), std::move(link));
   } else if (node != nullptr && node->role == RoleKind::kTower) {
     towers_.push_back(std::move(link));

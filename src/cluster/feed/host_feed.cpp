@@ -6,6 +6,7 @@
 #include <map>
 
 #include "cluster/feed/feed_server.h"
+#include "cluster/feed/guide_links.h"
 #include "cluster/feed/protocol/feed_link.h"
 #include "cluster/feed/protocol/known_run.h"
 #include "cluster/feed/time_links.h"
@@ -48,6 +49,9 @@ class HostFeed::Relay {
         time_links_(context, run_),
         awake_(BootClock::now()),
         uplink_(context.self.index, places_.places_for(context.self.index), awake()) {
+    if (std::ranges::none_of(uplink_.links(), &NodeId::is_tower)) {
+      guides_.emplace(context, run_, [this] { return connected_at(RoleKind::kHost) != Instant(); });
+    }
     beat();
   }
 
@@ -158,6 +162,10 @@ class HostFeed::Relay {
 
   void relink() {
     const std::vector<NodeId> wanted = uplink_.links();
+    if (run_.fixed() || heard_.anybody != Instant() ||
+        std::ranges::any_of(wanted, &NodeId::is_tower)) {
+      guides_.reset();
+    }
     std::erase_if(parents_,
                   [&](const auto& entry) { return std::ranges::count(wanted, entry.first) == 0; });
     for (const NodeId id : wanted) {
@@ -262,6 +270,7 @@ class HostFeed::Relay {
   std::optional<Instant> moved_at_;
   Uplink uplink_;
   std::map<NodeId, FeedLink> parents_;
+  std::optional<GuideLinks> guides_;
   Heard heard_;
   SlotNumber furthest_when_heard_ = 0;
   Instant time_asked_at_;

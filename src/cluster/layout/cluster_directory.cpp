@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <list>
 #include <mutex>
 #include <optional>
 
@@ -75,6 +76,7 @@ void write_keys(const Path& cluster, const Layout& layout) {
 struct Node::Whereabouts {
   std::mutex mutex;
   std::optional<Location> heard;
+  std::list<std::function<void()>> watchers;
 };
 
 Node Node::latest() const {
@@ -90,7 +92,18 @@ Node Node::latest() const {
 
 void Node::note_location(const Location& heard) const {
   const std::lock_guard lock(whereabouts->mutex);
-  whereabouts->heard = heard;
+  if (std::exchange(whereabouts->heard, heard).value_or(location()) == heard) return;
+  for (const auto& moved : whereabouts->watchers) moved();
+}
+
+std::shared_ptr<void> Node::on_move(std::function<void()> moved) const {
+  if (!whereabouts) return nullptr;
+  const std::lock_guard lock(whereabouts->mutex);
+  const auto place = whereabouts->watchers.insert(whereabouts->watchers.end(), std::move(moved));
+  return {nullptr, [shared = whereabouts, place](void* /*nothing*/) {
+            const std::lock_guard leaving(shared->mutex);
+            shared->watchers.erase(place);
+          }};
 }
 
 ClusterDirectory::ClusterDirectory(const Path& path, Layout layout)

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -54,9 +55,12 @@ struct Node {
 
   Location location() const { return {address, first_port}; }
   // A copy that has the address and port at which the node was last heard to be. Any thread may
-  // call these two.
+  // call these three.
   Node latest() const;
   void note_location(const Location& heard) const;
+  // While the result is kept, the thread that notes a new location calls `moved`, which must not
+  // use the node.
+  [[nodiscard]] std::shared_ptr<void> on_move(std::function<void()> moved) const;
 
   bool operator==(const Node& other) const {
     return role == other.role && index == other.index && location() == other.location();

@@ -24,6 +24,7 @@ struct FreeObject {
   void operator()(X509* certificate) const { X509_free(certificate); }
   void operator()(X509_EXTENSION* extension) const { X509_EXTENSION_free(extension); }
   void operator()(X509_STORE* store) const { X509_STORE_free(store); }
+  void operator()(X509_STORE_CTX* inquiry) const { X509_STORE_CTX_free(inquiry); }
 };
 
 template <typename T>

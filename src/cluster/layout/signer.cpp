@@ -16,6 +16,22 @@ constexpr std::string_view kSignatureMark = "-----BEGIN CMS-----";
   throw BadInput("no node of this cluster has signed it");
 }
 
+std::string name_in(const X509* certificate) {
+  std::array<char, 256> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
+                            name.size());
+  return name.data();
+}
+
+// With no password given, an encrypted block would make OpenSSL ask the terminal for one.
+template <typename T>
+Owned<T> read_pem(T* (*read)(BIO*, T**, pem_password_cb*, void*), std::string_view text) {
+  std::array<char, 1> no_password{};
+  Owned<T> object(read(stream_of(text).get(), nullptr, nullptr, no_password.data()));
+  if (!object) refuse();
+  return object;
+}
+
 }  // namespace
 
 struct Signer::Loaded {
@@ -45,19 +61,21 @@ Signer::Verified Signer::verify(std::string_view signed_text) const {
   const std::size_t mark = signed_text.rfind(kSignatureMark);
   if (mark == std::string_view::npos) refuse();
   const std::string_view text = signed_text.substr(0, mark);
-  // With no password given, an encrypted block would make OpenSSL ask the terminal for one.
-  std::array<char, 1> no_password{};
-  const Owned<CMS_ContentInfo> signature(PEM_read_bio_CMS(stream_of(signed_text.substr(mark)).get(),
-                                                          nullptr, nullptr, no_password.data()));
-  if (!signature || CMS_verify(signature.get(), nullptr, keys_->authority.get(),
-                               stream_of(text).get(), nullptr, CMS_BINARY) != 1) {
+  const auto signature = read_pem(PEM_read_bio_CMS, signed_text.substr(mark));
+  if (CMS_verify(signature.get(), nullptr, keys_->authority.get(), stream_of(text).get(), nullptr,
+                 CMS_BINARY) != 1) {
     refuse();
   }
   const auto signers = own(CMS_get0_signers(signature.get()));
-  std::array<char, 256> name{};
-  X509_NAME_get_text_by_NID(X509_get_subject_name(sk_X509_value(signers.get(), 0)), NID_commonName,
-                            name.data(), name.size());
-  return {text, name.data()};
+  return {text, name_in(sk_X509_value(signers.get(), 0))};
+}
+
+std::string Signer::owner_of(std::string_view certificate) const {
+  const Owned<X509> read = read_pem(PEM_read_bio_X509, certificate);
+  const auto inquiry = own(X509_STORE_CTX_new());
+  check(X509_STORE_CTX_init(inquiry.get(), keys_->authority.get(), read.get(), nullptr) == 1);
+  if (X509_verify_cert(inquiry.get()) != 1) refuse();
+  return name_in(read.get());
 }
 
 }  // namespace layercast::inline layout

@@ -23,6 +23,8 @@ class Signer {
   std::string sign(std::string_view text) const;
   // Throws BadInput unless one of this cluster's keys signed exactly this text.
   Verified verify(std::string_view signed_text) const;
+  // The name in a PEM certificate. Throws BadInput unless it is one of this cluster's.
+  std::string owner_of(std::string_view certificate) const;
 
  private:
   struct Loaded;

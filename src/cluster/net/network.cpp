@@ -174,6 +174,11 @@ class DialledLink final : public ConnectedLink {
           return std::pair(latest.address, latest.port(port));
         }),
         service_(std::move(service)) {
+    moves_ = node.on_move([this, alive = std::weak_ptr(alive_)] {
+      loop_.post([this, alive] {
+        if (!alive.expired()) follow_move();
+      });
+    });
     dial_in_turn();
   }
 
@@ -196,6 +201,19 @@ class DialledLink final : public ConnectedLink {
 
   void dial_in_turn() {
     turn_ = connections_.dials().enter([this] { dial(); });
+  }
+
+  // The kernel at the old address may hold the connection for a process that hangs. An open link
+  // stays while it is heard, since two processes of one name claim their addresses in turn.
+  void follow_move() {
+    if (is_open()) return;
+    attach(nullptr);
+    dial_.reset();
+    redial_.reset();
+    successor_ = tcp::socket(loop_.context());
+    patience_ = kFirstRedial;
+    wanted_since_ = BootClock::now();
+    dial_in_turn();
   }
 
   void dial() {
@@ -281,6 +299,7 @@ class DialledLink final : public ConnectedLink {
   Duration patience_ = kFirstRedial;
   Subscription redial_;
   Subscription turn_;
+  Subscription moves_;
 };
 
 using Services = std::map<std::string, std::weak_ptr<Network::Acceptor>, std::less<>>;
@@ -376,6 +395,8 @@ struct Network::State {
   Connections connections;
   Services services;
   std::list<Listener> listeners;
+  std::vector<std::unique_ptr<Link>> probes;
+  Subscription probe_service;
 };
 
 Network::Network(Loop& loop, const Keys& keys) : state_(std::make_unique<State>(loop, keys)) {}
@@ -384,6 +405,10 @@ Network::~Network() = default;
 
 void Network::listen(const Node& self, Port port) {
   const std::string address = listen_address(self);
+  state_->probe_service = serve(kProbeService, [this](std::unique_ptr<Link> link) {
+    std::erase_if(state_->probes, [](const auto& old) { return !old->is_open(); });
+    state_->probes.push_back(std::move(link));
+  });
   try {
     state_->listeners.emplace_back(state_->loop, state_->connections, state_->services,
                                    listen_on(state_->loop.context(), address, self.port(port)));

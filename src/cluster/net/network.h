@@ -21,6 +21,12 @@ inline constexpr std::size_t kMaxMessageBytes = std::size_t{64} << 20;
 // A link that has heard nothing for this long closes. Idle links keep themselves alive.
 inline constexpr Duration kLinkTimeout = std::chrono::seconds(3);
 
+// Where any of several nodes will do, one more is dialled this often until a machine answers.
+inline constexpr Duration kDialStagger = std::chrono::milliseconds(10);
+
+// Every listener opens links for this service, and says nothing on them.
+inline constexpr const char* kProbeService = "probe";
+
 // Never called from within a call to the link, nor after its destruction. A handler may destroy
 // its own link. Any may be empty.
 struct LinkHandlers {
@@ -50,6 +56,7 @@ class Link {
   // When the other end's kernel took this connection, which its process may have yet to. Long ago
   // while it is being dialled.
   virtual Instant connected_at() const = 0;
+  bool is_connected() const { return connected_at() != Instant(); }
 
   // From now on this end may be silent for a second and a half.
   virtual void keep_alive_sparingly() = 0;
@@ -98,7 +105,7 @@ class Network {
   [[nodiscard]] Subscription serve(const std::string& service, Acceptor accept);
 
   // A link that dials the node, wherever that was last heard to be, until it opens, and again
-  // whenever it closes.
+  // whenever it closes. News of a move ends an attempt at the old address.
   std::unique_ptr<Link> dial(const Node& node, const std::string& service, LinkHandlers handlers,
                              Port port = Port::kLinks);
 

@@ -37,6 +37,7 @@ std::string serialize(const MemberState& state) {
   message.set_ledger_generation(state.ledger_generation);
   message.set_next_generation(state.next_generation);
   message.set_slow_term(state.slow_term);
+  for (const std::string& certificate : state.certificates) message.add_certificates(certificate);
   if (state.config) {
     wire::StoreMemberState::ClusterConfig& config = *message.mutable_config();
     for (const std::uint64_t id : state.config->incarnations) config.add_incarnations(id);
@@ -56,7 +57,8 @@ std::optional<MemberState> parse_member_state(std::string_view bytes) {
                     .phase = static_cast<Phase>(message.phase()),
                     .ledger_generation = message.ledger_generation(),
                     .next_generation = message.next_generation(),
-                    .slow_term = message.slow_term()};
+                    .slow_term = message.slow_term(),
+                    .certificates = {message.certificates().begin(), message.certificates().end()}};
   if (!message.has_config()) return has_generation(state) ? std::nullopt : std::optional(state);
   const wire::StoreMemberState::ClusterConfig& config = message.config();
   if (config.incarnations_size() != kStores || config.sources().empty()) return std::nullopt;

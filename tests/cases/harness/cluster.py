@@ -48,7 +48,10 @@ class Operator:
 
 
 class Cluster(Operator):
-    """`place` gives a node's address, and `prefix` a command that runs it."""
+    """`place` gives a node's address, and `prefix` a command that runs it.
+
+    The hosts of a `pool` have no listed address.
+    """
 
     def __init__(
         self,
@@ -58,6 +61,7 @@ class Cluster(Operator):
         *,
         home=TMP,
         supervised=True,
+        pool=False,
         place=None,
         prefix=lambda name: (),
     ):
@@ -69,7 +73,9 @@ class Cluster(Operator):
         place = place or (lambda name: own)
         roles = {"stores": STORES, "towers": TOWERS, "collectors": COLLECTORS}
         roles["hosts"] = [f"host-{number + 1}" for number in range(hosts)]
-        places = (f"--{role}={','.join(map(place, names))}" for role, names in roles.items())
+        places = [f"--{role}={','.join(map(place, names))}" for role, names in roles.items()]
+        if pool:
+            places[-1] = f"--host-count={hosts}"
         call("init", self.path, *places, check=True)
         self.layout = layout.Cluster(self.path)
         self.places = {node.name: node for node in self.layout.nodes}

@@ -4,6 +4,7 @@ import resource
 import shutil
 import signal
 import sys
+from dataclasses import replace
 
 from cases.harness.case import (
     BUG,
@@ -15,9 +16,17 @@ from cases.harness.case import (
     conclude,
     finish,
     need,
+    wait_for,
     write,
 )
-from cases.harness.cluster import bare_cluster
+from cases.harness.cluster import (
+    COLLECTORS,
+    FORTY_PHONES,
+    STORES,
+    TOWERS,
+    bare_cluster,
+    small_cluster,
+)
 from cases.harness.commands import fault, rows, spoilt
 from cases.harness.lab import LabCluster, on
 from cases.harness.processes import children, send
@@ -237,3 +246,26 @@ def test_a_restarted_host_resumes_or_the_verdict_says_so():
     print("The verdict:", report["verdict"], "with slowest_resume", report["slowest_resume"])
     print(f"its phones were back {late:.1f} segments after the restart")
     sys.exit(late > 2 and report["verdict"] == "kept")
+
+
+@fault_case("T503", cores=3)
+def test_a_host_whose_first_parents_are_left_out_need_not_search():
+    """Ten hosts of a pool of 200 run. The last restarts on an empty disk. A search for spare relays
+    begins only after 0.4 s, which is many short segments.
+    """
+    last, port = "host-150", 7600
+    cluster = small_cluster(200, FORTY_PHONES, pool=True, supervised=False)
+    cluster.places[last] = replace(cluster.places["tower-1"], port=port)
+    cluster.start(*STORES, *TOWERS, *COLLECTORS, *(f"host-{number}" for number in range(1, 10)))
+    cluster.start(last, options=[f"--port={port}"]).serving()
+    cluster.run("run", "--segments=30", "--min-hosts=10").on_air()
+    cluster.kill(last)
+    cluster.wipe(last)
+    cluster.start(last, options=[f"--port={port}"])
+    need(
+        wait_for(lambda: cluster.metric(last, "feed_bundles_received_total"), 20), "it got no feed"
+    )
+    dialled = cluster.metric(last, "feed_candidates_total")
+    conclude(
+        dialled <= 6, f"it dialled {dialled:.0f} relays, of which it had 3 and then 3 as parents"
+    )

@@ -2,13 +2,13 @@
 
 #include <gtest/gtest.h>
 
-#include "results/format/batch.h"
+#include "results/evidence/lost_hosts.h"
 #include "support/test_cluster.h"
 
 namespace layercast {
 namespace {
 
-TEST(RollCall, AHostNamesOnlyHostsOfTheLayout) {
+TEST(RollCall, AHostNamesOnlyHostsOfTheLayoutAndItsOwnSearch) {
   TestCluster cluster{2};
   const Layout& layout = cluster.layout();
   Network collector(cluster.loop, cluster.directory.keys_of("collector-1"));
@@ -22,12 +22,14 @@ TEST(RollCall, AHostNamesOnlyHostsOfTheLayout) {
                      [&](std::uint32_t, const RangeSet& heard, bool) { told.add(heard); });
   RollLinks relay(host, layout);
   const Subscription calls = cluster.loop.every(std::chrono::milliseconds(10), [&] {
-    relay.name(RangeSet({1, kFirstTowerWriter + kTowers}));
+    relay.name(RangeSet({1, std::uint64_t{UINT32_MAX} + 1}));
     listener.name(RangeSet({5, 6}));
     roll.call({});
   });
   ASSERT_TRUE(cluster.loop.run_until([&] { return told.contains(1); }, kPatience));
-  EXPECT_EQ(told, RangeSet({0, 2}));
+  RangeSet allowed({0, 2});
+  allowed.add(Range::only(as_searching(0)));
+  EXPECT_EQ(told, allowed);
 }
 
 }  // namespace

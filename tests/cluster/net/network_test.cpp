@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "cluster/net/datagram_session.h"
+#include "cluster/net/endpoints.h"
 #include "support/test_cluster.h"
 
 namespace layercast {
@@ -264,6 +265,27 @@ TEST_F(DistantLinks, MayBeDestroyedByTheHandlerOfADatagram) {
 
 TEST_F(Links, NeedAFreePort) {
   EXPECT_THROW(host.network.listen(host.context.self), MachineFailure);
+}
+
+TEST_F(Links, LeaveAHungProcessWhenItsNodeHasMoved) {
+  const auto hung = listen_on(cluster.loop.context(), "127.0.0.2", tower.first_port);
+  tower.note_location({"127.0.0.2", tower.first_port});
+  const Echo replacement(cluster);
+  const auto link = dial(host.network, tower);
+  ASSERT_TRUE(eventually([&] { return link->is_connected(); }));
+  tower.note_location(tower.location());
+  // A handshake gets four.
+  EXPECT_TRUE(cluster.loop.run_until([&] { return link->is_open(); }, 3 * kLinkTimeout));
+}
+
+TEST_F(Links, StayOpenWhenASecondProcessClaimsTheName) {
+  const Echo echo(cluster);
+  const auto link = dial(host.network, tower);
+  ASSERT_TRUE(eventually([&] { return link->is_open(); }));
+  tower.note_location({"127.0.0.2", tower.first_port});
+  link->send("still here");
+  ASSERT_TRUE(eventually([&] { return !heard.empty(); }));
+  EXPECT_EQ(closed, 0);
 }
 
 }  // namespace

@@ -2,9 +2,11 @@
 
 #include <cstddef>
 #include <list>
+#include <map>
 #include <vector>
 
 #include "cluster/control/registry/registry_link.h"
+#include "cluster/control/registry/way_probe.h"
 
 namespace layercast::inline control {
 
@@ -21,6 +23,7 @@ class RegistryFollower {
 
  private:
   void tend();
+  void hear(const RegistryEntry& entry);
 
   Loop& loop_;
   Network& network_;
@@ -29,8 +32,9 @@ class RegistryFollower {
   const Ways ways_;
   std::vector<Node> keepers_;  // In the order in which they are tried.
   std::list<RegistryLink> links_;
-  Instant dialled_at_;  // The last of them.
   bool was_linked_ = false;
+  std::map<const Node*, WayProbe> probes_;
+  Subscription first_search_;
   Subscription beats_;
 };
 

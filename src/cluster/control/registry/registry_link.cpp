@@ -32,6 +32,11 @@ RegistryLink::RegistryLink(Loop& loop, Network& network, const Layout& layout, c
   link_->keep_alive_sparingly();
 }
 
+bool RegistryLink::first_answered_within(Duration time) {
+  if (!answered_at_ && link_->is_connected()) answered_at_ = link_->connected_at();
+  return answered_at_ && BootClock::now() - *answered_at_ < time;
+}
+
 void RegistryLink::receive(std::string_view message) {
   const RegistryNews news = parse_registry_news(message, layout_);
   for (const RegistryEntry& entry : news.entries) {

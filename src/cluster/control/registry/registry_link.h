@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "cluster/control/registry/news.h"
 #include "cluster/net/network.h"
@@ -30,6 +31,8 @@ class RegistryLink {
   RegistryLink& operator=(const RegistryLink&) = delete;
 
   const Link& link() const { return *link_; }
+  // Whether the keeper's machine took a connection so lately, and none that an earlier call saw.
+  bool first_answered_within(Duration time);
 
  private:
   void receive(std::string_view message);
@@ -42,6 +45,7 @@ class RegistryLink {
   const Node keeper_;
   Heard heard_;
   std::unique_ptr<Link> link_;
+  std::optional<Instant> answered_at_;
   Instant claimed_at_;
   Subscription correction_;
 };

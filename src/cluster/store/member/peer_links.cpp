@@ -1,5 +1,7 @@
 #include "cluster/store/member/peer_links.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cluster/layout/authority.h"
 #include "cluster/store/member/ledger_service.h"
 #include "cluster/store/messages.h"
@@ -12,7 +14,9 @@ constexpr const char* kService = "store";
 }  // namespace
 
 PeerLinks::PeerLinks(const NodeContext& context, const std::function<void()>& changed)
-    : self_(context.self.index),
+    : layout_(context.layout),
+      signer_(context.keys),
+      self_(context.self.index),
       service_(context.network.serve(kService, [this, &context](std::unique_ptr<Link> link) {
         const Node* node = context.layout.find(link->peer());
         if (node == nullptr || node->role != RoleKind::kStore) {
@@ -24,6 +28,7 @@ PeerLinks::PeerLinks(const NodeContext& context, const std::function<void()>& ch
     if (peer.index == self_) continue;
     const auto hear = [this, index = peer.index, changed](const std::optional<MemberState>& state) {
       members_[index] = state;
+      if (state) note_certificates(*state);
       changed();
     };
     const auto opened = [this, place = dialled_.size()] {
@@ -44,7 +49,22 @@ std::string PeerLinks::own_authorities() const {
   return text;
 }
 
-void PeerLinks::announce(const MemberState& me) {
+void PeerLinks::note_certificates(const MemberState& peer) {
+  for (const std::string& certificate : peer.certificates) {
+    if (certificates_.size() == kStores - 1) return;
+    try {
+      const Node* owner = layout_.find(signer_.owner_of(certificate));
+      if (owner != nullptr && owner->role == RoleKind::kStore && owner->index != self_) {
+        certificates_.try_emplace(owner->name(), certificate);
+      }
+    } catch (const BadInput& error) {
+      spdlog::warn("a member passed on a certificate, but {}", error.what());
+    }
+  }
+}
+
+void PeerLinks::announce(MemberState me) {
+  for (const auto& [name, certificate] : certificates_) me.certificates.push_back(certificate);
   if (members_[self_] == me) return;
   members_[self_] = me;
   for (const std::unique_ptr<Link>& link : listeners_) link->send(serialize(me));

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/layout/signer.h"
 #include "cluster/node/role.h"
 #include "cluster/store/member/recovery.h"
 
@@ -19,16 +20,20 @@ class PeerLinks {
   // `changed` is called when what we hear has changed.
   PeerLinks(const NodeContext& context, const std::function<void()>& changed);
 
-  void announce(const MemberState& me);
+  void announce(MemberState me);
 
   // Our own entry is the last one announced.
   const Members& members() const { return members_; }
-  // Of each other member that it has ever heard: see as_own_authority().
+  // Of each other member that it has ever heard, or heard of: see as_own_authority(). An etcd takes
+  // them for life, and may join while only one member is heard. So each passes on the third's key.
   std::string own_authorities() const;
 
  private:
   void admit(std::unique_ptr<Link> link);
+  void note_certificates(const MemberState& peer);
 
+  const Layout& layout_;
+  const Signer signer_;
   std::uint32_t self_;
   Members members_;
   std::map<std::string, std::string> certificates_;  // By name.

@@ -25,6 +25,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "cluster/layout/layout.h"
@@ -54,6 +55,8 @@ struct MemberState {
   std::optional<ClusterConfig> config;
   // etcd's term, if this member follows its leader and finds it slow. Otherwise 0.
   std::uint64_t slow_term = 0;
+  // Of the other members, as PEM text. A member with a generation has both.
+  std::vector<std::string> certificates;
 
   bool operator==(const MemberState&) const = default;
 };

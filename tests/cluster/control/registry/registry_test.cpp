@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/control/registry/follower.h"
+#include "cluster/net/endpoints.h"
 #include "support/test_cluster.h"
 
 namespace layercast {
@@ -98,6 +99,48 @@ TEST_F(Registries, TakeNobodysWordForAnotherNode) {
                                      {&cluster.node("host-1"), {"127.0.0.2", 1}}}}));
   ASSERT_TRUE(learns(keeper, "host-1", "127.0.0.2"));
   EXPECT_EQ(keeper.directory.layout().find("tower-1")->latest().address, "127.0.0.1");
+}
+
+TEST_F(Registries, AreAllDialledWithinAFewStaggersOfAStart) {
+  const Node& last = cluster.node("store-3");
+  auto machine = listen_on(cluster.loop.context(), last.address, last.first_port);
+  machine.non_blocking(true);
+  const Participant host(cluster, "host-1");
+  // A busy thread skips these beats along with the follower's.
+  int staggers = 0;
+  const Subscription beats = cluster.loop.every(kDialStagger, [&] { ++staggers; });
+  const auto is_dialled = [&] {
+    std::error_code nobody;
+    return machine.accept(nobody).is_open();
+  };
+  ASSERT_TRUE(cluster.loop.run_until(is_dialled, kPatience));
+  EXPECT_LE(staggers, 4 * (kCollectors + kStores));
+}
+
+TEST_F(Registries, AreFoundPastAnAddressThatAnotherNodeHasTaken) {
+  Network stranger(cluster.loop, cluster.directory.keys_of("tower-2"));
+  stranger.listen(cluster.node("collector-1"));
+  const Participant keeper(cluster, "store-3");
+  const Participant host(cluster, "host-1", "127.0.0.2");
+  EXPECT_TRUE(learns(keeper, "host-1", "127.0.0.2"));
+}
+
+TEST_F(Registries, ShowAnOperatorTheWayUntilItsOwnAnswers) {
+  const Participant keeper(cluster, "collector-1");
+  const TestNode tower(cluster, "tower-1");
+  ClusterDirectory own = ClusterDirectory::open(cluster.directory.path());
+  const Node& node = *own.layout().find("tower-1");
+  own.relocate(node, {"127.0.0.2", node.first_port});
+  Network network(cluster.loop, own.keys_of(kOperator));
+  const RegistryFollower user(cluster.loop, network, own.layout(), nullptr, Ways::kOwn);
+  const auto goes_to = [&](const std::string& address) {
+    return cluster.loop.run_until([&] { return node.latest().address == address; }, kPatience);
+  };
+  EXPECT_TRUE(goes_to("127.0.0.1"));
+
+  Network tunnel(cluster.loop, own.keys_of("tower-1"));
+  tunnel.listen(node);
+  EXPECT_TRUE(goes_to("127.0.0.2"));
 }
 
 }  // namespace
