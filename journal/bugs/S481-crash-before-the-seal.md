@@ -17,10 +17,13 @@ Since [J200](J200-kill-hides-a-miss.md), a host owes a segment as soon as a phon
 
 The verdict cannot work that out alone, since the batch may still be in the spool. J200's page says why the host does not seal at once.
 
+That only renamed the loss: all the host's phones counted as misses. Since [T201](T201-restart-wipes-out-misses.md) their outcomes are saved with the debt,
+and only the phones that were not done are in doubt.
+
 ## Cost
 
-All the host's phones count as misses in that segment, although most may have decoded it. An owed segment takes one more sync.
+An owed segment takes one more sync.
 
 ## Test
 
-`tests/cases`, case S481. `GapsTest.ButNobodyWaitsForOneThatWasNeverSealed`, and `Lineage.ItPassesOnWhatWasOwedAndNeverSealedUnlessTheDiskIsBehind`.
+`tests/cases`, case S481. `Collectors.ASuccessorReportsTheDraftsThatGotNoBatch`, `GapsTest.ButNobodyWaitsForOneThatWasNeverSealed`, and `Lineage.ItPassesOnWhatWasOwedAndNeverSealedUnlessTheDiskIsBehind`.

@@ -1,6 +1,6 @@
 # S553: Late clock readings swamp the lists of reports
 
-Status: open
+Status: fixed
 Found by: the trial on 1,000 machines in [trials-0.6.md](../trials-0.6.md).
 
 ## How it showed
@@ -34,15 +34,22 @@ Three collectors were given the operator's file, of 702,900 reports, on six core
 
 That change is kept. I had taken the looks for the whole cause, and the second row refutes it.
 
-## Why it is open
+## Fix
 
-The cure changes how reports are stored or copied, and there was no second large cluster to prove it on. The candidates:
+In format 6 a process numbers all its marks under one id, as it does its batches. A list then names them by one range, so a host has two entries however long
+the run is. Readings have numbers of their own, so the operator's looks at what is owed do not read them. The verdict keeps 48 bytes of each.
 
-- A late reading travels in the host's next batch, and gets a record only if none follows. That removes the writers, but needs a new format of reports.
-- Offers list only the writers that have changed. That leaves the operator's own costs.
+| Option | Why not |
+|---|---|
+| A late reading travels in the host's next batch | A crash before that batch loses it, and other marks would still be writers |
+| Offers list only the writers that have changed | That leaves the operator's and the verdict's costs |
+| One reading for many batches | A crash would leave all those batches in doubt |
 
-To hold readings back and report one for many batches is no cure: a crash would then leave all those batches in doubt.
+## Cost
+
+A format. Why readings came late on the 1,000 machines is still not traced, and the fix was not run there.
 
 ## Test
 
-`tests/cases`, case S553, which shows the repeats in offers.
+`tests/cases`, case S553, and `Collectors.TenTimesTheMarksMakeNoLongerList`. The case used to demand that an offer repeat no unchanged writer, which was
+one of the cures above and not the bug. It now counts the writers in an offer while every reading is late.

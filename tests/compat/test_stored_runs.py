@@ -4,8 +4,10 @@ import contextlib
 import json
 import lzma
 import os
+import shutil
 import sqlite3
 import struct
+import subprocess
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -104,3 +106,20 @@ def test_a_stored_run_reads_as_it_did(run: Path) -> None:
             if layer["layer"] - 1 in in_rounds:  # It solves the same rows in another order.
                 layer["multiply_adds"] = next(work_in_rounds)
     assert list(differences(then, readings(PROGRAM, run))) == []
+
+
+def test_damage_to_one_segment_changes_no_row_of_a_host_that_is_gone(tmp_path: Path) -> None:
+    """T405. It may only cost rows."""
+    stored = HERE / "0.6.0/gone-on-three-machines"
+    sound = set(json.loads(lzma.decompress(recorded_file(stored).read_bytes()))["export"])
+    for segment in range(10):
+        run = shutil.copytree(stored, tmp_path / str(segment))
+        with contextlib.closing(sqlite3.connect(run / "outcomes.db")) as store, store:
+            store.execute(
+                "UPDATE reports SET bytes = zeroblob(20) WHERE segment = ? AND "
+                "writer IN (SELECT number FROM writers WHERE host = 0xffff0000)",
+                (segment,),
+            )
+        export = subprocess.run([PROGRAM, "export", run], capture_output=True, text=True).stdout
+        rows = set(export.splitlines())
+        assert len(rows) > len(sound) // 2 and not rows - sound

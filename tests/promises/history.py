@@ -18,6 +18,14 @@ _BOOT_EPOCH = max(time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) for _ in
 FIRST_TOWER_WRITER = 0xFFFF0000
 # Stands in a report's segment for the record of the incarnation itself.
 INCARNATION_RECORD = 0xFFFFFFFF
+# Where the numbers of batches, readings of the clock, other marks and that record begin.
+SERIES = (0, 0x80000000, 0xC0000000, INCARNATION_RECORD)
+
+
+def as_bits(first: int, beyond: int) -> tuple[int, int]:
+    """The series of a span of reports, and a bit for each of them."""
+    series = max(start for start in SERIES if start <= first)
+    return series, (1 << beyond - series) - (1 << first - series)
 
 
 def now() -> float:

@@ -108,6 +108,8 @@ class Batch:
     lacked_slots: bool
     # Some slot came so late that it left the phones less than a frame's time.
     overdue: bool
+    # It stands in for a batch that its host did not live to seal.
+    is_draft: bool = False
 
     @staticmethod
     def unseal(host: int, incarnation: int, report: bytes) -> "Batch":
@@ -120,7 +122,9 @@ class Batch:
         absent = np.frombuffer(sealed.absences or bytes(len(layers)), np.uint8) != 0
         lacked_slots = bool(sealed.missing_slots.runs)
         plans = list(sealed.plans_heard)
-        return Batch(host, incarnation, layers, absent, plans, lacked_slots, sealed.overdue)
+        return Batch(
+            host, incarnation, layers, absent, plans, lacked_slots, sealed.overdue, sealed.is_draft
+        )
 
 
 def _unsigned(number: int) -> int:

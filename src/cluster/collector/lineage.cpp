@@ -45,19 +45,24 @@ std::optional<Incarnation> Lineage::enrol(RunId run, std::uint32_t segments, std
   run_segments_ = segments;
   leeway_ = leeway;
   if (progress_ && progress_->incarnation.run == run) return std::nullopt;
-  std::optional<Incarnation> closing = close();
+  // A mark says nothing against the gap before its own incarnation.
+  if (marked_ && unfinished()) held_back_ = closing(id_);
+  std::optional<Incarnation> closed = close();
   id_ = random_id();
   predecessor_.reset();
   progress_ = {record(run, id_, 0), 0};
   begun_ = marked_ = false;
-  return closing;
+  return closed;
 }
 
 std::optional<Incarnation> Lineage::close() {
-  const std::optional<Incarnation> last = unfinished();
-  if (!last || marked_ || std::exchange(closed_, true)) return std::nullopt;
-  return Incarnation{last->run,          writer_,       random_id(),
-                     last->run_segments, as_previous(), last->run_segments};
+  if (!unfinished() || marked_ || std::exchange(closed_, true)) return std::nullopt;
+  return closing(random_id());
+}
+
+Incarnation Lineage::closing(IncarnationId id) const {
+  const Incarnation& last = progress_->incarnation;
+  return {last.run, writer_, id, last.run_segments, as_previous(), last.run_segments};
 }
 
 std::optional<Incarnation> Lineage::mark() {
@@ -99,7 +104,13 @@ void Lineage::owe_batches_before(std::uint32_t segment) {
   advance_to(segment);
 }
 
+void Lineage::note_draft(Report draft) {
+  owe_batches_before(draft.key.segment + 1);
+  progress_->drafts.push_back(std::move(draft));
+}
+
 void Lineage::note_sealed(std::uint32_t segment) {
+  std::erase_if(progress_->drafts, [&](const Report& one) { return one.key.segment <= segment; });
   Range& unsealed = progress_->unsealed;
   unsealed.begin = std::max<std::uint64_t>(unsealed.begin, segment + 1);
   if (unsealed.begin >= unsealed.end) unsealed = {};

@@ -6,9 +6,11 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "os/random_id.h"
-#include "results/format/batch.h"
+#include "results/format/report.h"
 
 namespace layercast::inline collector {
 
@@ -20,6 +22,8 @@ struct IncarnationProgress {
   Range fed;
   // The segments that it owes, and of which it has saved no batch.
   Range unsealed;
+  // Of some of those: see drafts.h.
+  std::vector<Report> drafts;
 
   bool operator==(const IncarnationProgress&) const = default;
 };
@@ -55,6 +59,9 @@ class Lineage {
   bool is_astray() const { return set_aside_ != nullptr; }
   // The predecessor's run is over. Once, and not after a mark, whose gap no closing can prove.
   std::optional<Incarnation> close();
+  // The run that it is enrolled in was on air before this process started. So the predecessor's was
+  // over by then, and its closing voids the mark that held it back. Once.
+  std::optional<Incarnation> close_despite_mark() { return std::exchange(held_back_, {}); }
   // This process runs, and cannot begin. Once.
   std::optional<Incarnation> mark();
 
@@ -63,6 +70,8 @@ class Lineage {
   void advance_to(std::uint32_t next_segment);
   // The same, with their batches yet to come.
   void owe_batches_before(std::uint32_t segment);
+  // It owes that segment too.
+  void note_draft(Report draft);
   // The batch is in the spool, or has been sent without it.
   void note_sealed(std::uint32_t segment);
   void note_fed(Range segments);
@@ -74,11 +83,13 @@ class Lineage {
  private:
   Incarnation record(RunId run, IncarnationId id, std::uint32_t first_segment) const;
   Incarnation::Previous as_previous() const;
+  Incarnation closing(IncarnationId id) const;
 
   std::uint32_t writer_;
   std::shared_ptr<const Lineage> set_aside_;
   std::optional<Predecessor> predecessor_;  // For as long as the progress is its.
   std::optional<IncarnationProgress> progress_;
+  std::optional<Incarnation> held_back_;
   // Of the next or the present incarnation.
   IncarnationId id_ = random_id();
   std::uint32_t run_segments_ = 0;

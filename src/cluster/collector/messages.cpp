@@ -119,7 +119,7 @@ ReportMessage parse_report_message(std::string_view bytes) {
 std::string describe(const Refusal& refusal) {
   const ReportKey& key = refusal.key;
   const std::string what =
-      key.segment == kIncarnationRecord ? "the record" : fmt::format("segment {}", key.segment);
+      key.is_of_a_segment() ? fmt::format("segment {}", key.segment) : "the record";
   return fmt::format("{} of host-{}'s incarnation {:016x} in run {:016x}: {}", what,
                      std::uint64_t{key.host} + 1, key.incarnation, key.run, refusal.reason);
 }

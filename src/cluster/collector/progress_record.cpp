@@ -14,10 +14,11 @@ namespace layercast::inline collector {
 namespace {
 
 // A disk writes one sector whole or not at all.
-constexpr std::size_t kFileBytes = 512;
+constexpr std::size_t kSectorBytes = 512;
 
 // The file has this, then the incarnation's report wrapped again under the key, then zeros, and
-// last the tail. The key's segment is the next one.
+// last in that sector the tail. The key's segment is the next one. Drafts follow, each after a head
+// of its own, up to an empty head.
 struct Head {
   std::uint64_t run = 0;
   std::uint64_t incarnation = 0;
@@ -44,8 +45,8 @@ struct Tail {
   IncarnationId failed = 0;
 };
 
-constexpr std::size_t kTailAt = kFileBytes - sizeof(Tail);
-constexpr std::size_t kFailedAt = kFileBytes - sizeof(IncarnationId);
+constexpr std::size_t kTailAt = kSectorBytes - sizeof(Tail);
+constexpr std::size_t kFailedAt = kSectorBytes - sizeof(IncarnationId);
 
 std::uint64_t checksum_of(Range range) { return ~(range.begin + range.end); }
 
@@ -89,9 +90,30 @@ Tail tail_of(const std::string& bytes) {
 }
 
 std::string bytes_in(const Path& file) {
-  std::string bytes = read_file(file, kFileBytes);
-  bytes.resize(kFileBytes);
+  std::string bytes = read_file(file);
+  bytes.resize(std::max(bytes.size(), kSectorBytes));
   return bytes;
+}
+
+std::string bytes_of(std::span<const Report> drafts) {
+  std::string bytes;
+  for (const auto& [key, sealed] : drafts) {
+    const Head head{key.run, key.incarnation, key.host, key.segment, sealed.size()};
+    bytes.append(reinterpret_cast<const char*>(&head), sizeof head).append(sealed);
+  }
+  return bytes.append(sizeof(Head), '\0');
+}
+
+// As far as they are whole.
+std::vector<Report> drafts_in(std::string_view bytes) {
+  std::vector<Report> drafts;
+  for (Head head; bytes.size() >= sizeof head; bytes.remove_prefix(sizeof head + head.length)) {
+    std::memcpy(&head, bytes.data(), sizeof head);
+    Report draft{head.key(), std::string(bytes.substr(sizeof head, head.length))};
+    if (draft.bytes.size() != head.length || !is_whole(draft)) break;
+    drafts.push_back(std::move(draft));
+  }
+  return drafts;
 }
 
 std::optional<ReportKey> read_acknowledged(const Path& file) {
@@ -103,12 +125,14 @@ std::optional<ReportKey> read_acknowledged(const Path& file) {
   }
 }
 
-void overwrite(const Path& file, const std::string& bytes) {
+void overwrite(const Path& file, const std::string& bytes, const std::string& drafts) {
   const Descriptor opened(open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (!opened ||
-      std::cmp_not_equal(pwrite(opened.get(), bytes.data(), bytes.size(), 0), bytes.size())) {
-    unlink(file.c_str());
-  }
+  const auto put = [&](const std::string& part, off_t at) {
+    return std::cmp_equal(pwrite(opened.get(), part.data(), part.size(), at), part.size());
+  };
+  // A full disk may refuse them. Their segments are owed all the same, and so in doubt.
+  put(drafts, kSectorBytes);
+  if (!put(bytes, 0)) unlink(file.c_str());
 }
 
 void sync_with_its_name(const Path& file) {
@@ -119,19 +143,6 @@ void sync_with_its_name(const Path& file) {
 }
 
 }  // namespace
-
-std::optional<IncarnationProgress> read_progress(const Path& file) {
-  try {
-    const std::string bytes = bytes_in(file);
-    Head head;
-    std::memcpy(&head, bytes.data(), sizeof head);
-    const Report record{{head.run, head.host, head.incarnation, kIncarnationRecord},
-                        unwrap({head.key(), bytes.substr(sizeof head, head.length)})};
-    return IncarnationProgress{std::get<Incarnation>(unseal(record)), head.next_segment};
-  } catch (const BadInput&) {
-    return std::nullopt;
-  }
-}
 
 std::optional<Predecessor> read_progress(const Path& file, const Path& memory_counts) {
   const Tail now = present_tail(memory_counts);
@@ -144,7 +155,8 @@ std::optional<Predecessor> read_progress(const Path& file, const Path& memory_co
                         unwrap({head.key(), bytes.substr(sizeof head, head.length)})};
     return Predecessor{
         {std::get<Incarnation>(unseal(record)), head.next_segment,
-         if_sound(tail.fed, tail.fed_checksum), if_sound(tail.unsealed, tail.unsealed_checksum)},
+         if_sound(tail.fed, tail.fed_checksum), if_sound(tail.unsealed, tail.unsealed_checksum),
+         drafts_in(std::string_view(bytes).substr(kSectorBytes))},
         death_of(head.incarnation, tail, now),
         format_of(record) < kOldestFormatOfTodaysRule};
   } catch (const BadInput&) {
@@ -174,9 +186,10 @@ void ProgressRecord::write(const std::optional<IncarnationProgress>& progress) {
   latest_id_ = progress ? progress->incarnation.id : 0;
   if (latest_ == progress) return;
   // A successor that finds an older `fed` only doubts more, so that is worth no sync.
-  needs_sync_ =
-      needs_sync_ || !latest_ || !progress || latest_->incarnation != progress->incarnation ||
-      latest_->next_segment != progress->next_segment || latest_->unsealed != progress->unsealed;
+  needs_sync_ = needs_sync_ || !latest_ || !progress ||
+                latest_->incarnation != progress->incarnation ||
+                latest_->next_segment != progress->next_segment ||
+                latest_->unsealed != progress->unsealed || latest_->drafts != progress->drafts;
   latest_ = progress;
   flush();
 }
@@ -199,7 +212,8 @@ void ProgressRecord::flush() {
     Tail tail = present_tail(memory_counts_);
     if (key) tail.acknowledged = {key->run, key->incarnation, key->host, key->segment};
     if (found_ && found_->death == Death::kInDoubt) tail.doubted = found_->progress.incarnation.id;
-    overwrite(file_, bytes_of(progress, tail));
+    overwrite(file_, bytes_of(progress, tail),
+              bytes_of(progress ? progress->drafts : std::span<const Report>()));
   };
   writer_.submit(put, [this, written = std::pair(latest_, acknowledged_),
                        needs_sync = std::exchange(needs_sync_, false)] {

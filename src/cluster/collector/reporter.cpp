@@ -117,32 +117,34 @@ void Reporter::mark_feed_failure(Incarnation::Mark::FeedFailure failure) {
 
 void Reporter::say_goodbye() {
   for (const auto& [key, bytes] : unsaved_) note_progress(key);
+  submit_drafts(*lineage_.progress());
   submit(lineage_.mark_end());
 }
 
-bool Reporter::is_delivering() const {
-  return std::ranges::any_of(sealed_at_, [this](const auto& sealed) {
-    return std::ranges::any_of(collectors_, [&](const auto& one) {
-      return one->is_open() && !one->peer_holds().contains(sealed.first);
-    });
-  });
+bool Reporter::is_in_touch_since(Instant instant) const {
+  const auto is_heard = [&](const auto& one) {
+    return one->is_open() && one->heard_at() > instant;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(collectors_, is_heard),
+                                kCopiesToAcknowledge) &&
+         std::ranges::all_of(sealed_at_, [&](const auto& one) { return one.second > instant; });
 }
 
 void Reporter::mark_frozen(Range segments) { submit(lineage_.mark_frozen(segments)); }
 
 void Reporter::mark_slow_resume(std::uint32_t segments) {
   const Incarnation::Mark mark{.of = incarnation_, .slow_resume = segments};
-  submit(Incarnation{.run = run_, .host = writer_, .id = random_id(), .mark = mark});
+  submit(Incarnation{.run = run_, .host = writer_, .mark = mark});
 }
 
 void Reporter::mark_last_roll(const Roll& roll) {
   const Incarnation::Mark mark{.of = incarnation_, .last_roll = roll};
-  submit(Incarnation{.run = run_, .host = writer_, .id = random_id(), .mark = mark});
+  submit(Incarnation{.run = run_, .host = writer_, .mark = mark});
 }
 
 void Reporter::mark_reading(RunId run, ClockReading reading) {
   const Incarnation::Mark mark{.reading = reading, .boot = boot_number()};
-  submit(Incarnation{.run = run, .host = writer_, .id = random_id(), .mark = mark});
+  submit(Incarnation{.run = run, .host = writer_, .mark = mark});
 }
 
 std::optional<RunId> Reporter::unfinished_run() const {
@@ -154,7 +156,7 @@ void Reporter::mark_unsaved(RunId run, std::uint32_t host, Range segments, std::
                             bool has_ended) {
   Incarnation::Unsaved unsaved{host, segments, id};
   if (!has_ended) unsaved.watcher = incarnation_;
-  submit(Incarnation{.run = run, .host = writer_, .id = random_id(), .unsaved = unsaved});
+  submit(Incarnation{.run = run, .host = writer_, .unsaved = unsaved});
 }
 
 std::uint32_t Reporter::unsaved_segments() const {
@@ -195,15 +197,26 @@ void Reporter::note_fed(Range segments) {
   progress_.write(*lineage_.progress());
 }
 
-void Reporter::report(Batch batch) {
+void Reporter::fill_in(Batch& batch) {
   batch.run = run_;
   batch.host = writer_;
   batch.incarnation = incarnation_;
   batch.collectors &= apart_;
   batch.silent_collectors &= apart_;
-  batch.acknowledgement_times = std::exchange(acknowledgement_times_, {});
   batch.storing = batch.collectors_heard & storing();
+}
+
+void Reporter::report(Batch batch) {
+  fill_in(batch);
+  batch.acknowledgement_times = std::exchange(acknowledgement_times_, {});
   submit(seal(batch));
+}
+
+void Reporter::save_draft(Batch draft) {
+  fill_in(draft);
+  draft.is_draft = true;
+  lineage_.note_draft(seal(draft));
+  progress_.write(*lineage_.progress());
 }
 
 void Reporter::report(SendRecord record) {
@@ -274,15 +287,28 @@ CollectorSet Reporter::heard_since(Instant instant) const {
   return heard & witnesses_;
 }
 
-void Reporter::submit(const std::optional<Incarnation>& record) {
-  if (record) submit(seal(*record));
+void Reporter::submit(std::optional<Incarnation> record) {
+  if (!record) return;
+  if (record->mark || record->unsaved) {
+    record->id = id_of_marks_;
+    record->number = marks_made_[{record->run, record->is_reading()}]++;
+  }
+  submit(seal(*record));
+}
+
+// The spool is written first, so it may have a draft's batch.
+void Reporter::submit_drafts(const IncarnationProgress& of) {
+  for (Report& draft : std::vector(of.drafts)) {
+    const ReportKey batch{draft.key.run, writer_, of.incarnation.id, draft.key.segment};
+    if (!spool_.held().contains(batch)) submit(std::move(draft));
+  }
 }
 
 void Reporter::submit(Report report) {
   if (unsaved_.empty()) await_spool();
   sealed_at_[report.key] = BootClock::now();
   unsaved_[report.key] = std::move(report.bytes);
-  if (report.key.segment != kIncarnationRecord) {
+  if (report.key.is_of_a_segment() && report.key.incarnation == incarnation_) {
     reported_ = true;
     recent_.emplace_back(report.key, BootClock::now());
   }
@@ -294,7 +320,11 @@ void Reporter::submit(Report report) {
 // The collectors have so far been told only of what is in memory, so the first opening keeps the
 // links.
 void Reporter::note_spool_opened() {
-  if (std::exchange(spool_was_open_, true)) dial_collectors();
+  if (std::exchange(spool_was_open_, true)) {
+    dial_collectors();
+  } else if (progress_.found()) {
+    submit_drafts(progress_.found()->progress);
+  }
   // A damaged spool may have lost it.
   if (incarnation_ != 0 && lineage_.progress()->incarnation.id == incarnation_) {
     submit(lineage_.progress()->incarnation);
@@ -366,7 +396,7 @@ void Reporter::bypass_spool() {
 // Only once the spool has the report, or has failed it. One that a crash takes on its way to a
 // sound disk was never made.
 void Reporter::note_progress(const ReportKey& key) {
-  if (key.segment == kIncarnationRecord) return;
+  if (!key.is_of_a_segment()) return;
   if (key.incarnation != lineage_.progress()->incarnation.id) return;
   lineage_.note_sealed(key.segment);
   progress_.write(*lineage_.progress());
@@ -383,7 +413,7 @@ void Reporter::note_acknowledgements() {
     const auto holds = [&](const auto& one) { return one->peer_holds().contains(sealed.first); };
     if (std::cmp_less(std::ranges::count_if(collectors_, holds), kCopiesToAcknowledge))
       return false;
-    if (sealed.first.run == run_ && sealed.first.segment != kIncarnationRecord) {
+    if (sealed.first.incarnation == incarnation_ && sealed.first.is_of_a_segment()) {
       acknowledgement_times_.add(BootClock::now() - sealed.second);
       if (!perhaps_forgotten()) progress_.note_acknowledged(sealed.first);
     }
@@ -414,8 +444,7 @@ void Reporter::mark_if_forgotten() {
     if (std::exchange(said_to_be_withheld_, key) == key) return;
     const Incarnation::Unsaved so_far{
         kEveryHost, {0, key->segment + 1}, random_id(), key->incarnation};
-    return submit(
-        Incarnation{.run = key->run, .host = writer_, .id = random_id(), .unsaved = so_far});
+    return submit(Incarnation{.run = key->run, .host = writer_, .unsaved = so_far});
   }
   if (is_tower()) spdlog::warn("all collectors have lost reports of run {:016x}", key->run);
   mark_unsaved(key->run, kEveryHost, {0, key->segment + 1}, random_id(), /*has_ended=*/true);

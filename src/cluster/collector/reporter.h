@@ -60,7 +60,7 @@ class Reporter {
   void begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed = 0);
   void mark();
   void mark_feed_failure(Incarnation::Mark::FeedFailure failure);
-  // This process seals no more batches.
+  // This process seals no more batches. Its drafts stand in for those that it owes.
   void say_goodbye();
   void mark_frozen(Range segments);
   void mark_last_roll(const Roll& roll);
@@ -74,6 +74,7 @@ class Reporter {
                     bool has_ended);
   // Closes the predecessor's run, if a collector holds a tower's record of its last segment.
   void close_run_if_over();
+  void close_run_despite_mark() { submit(lineage_.close_despite_mark()); }
 
   // The first segment of the run that this disk's processes have neither sealed nor owed.
   std::uint32_t next_segment(RunId run) const;
@@ -93,7 +94,9 @@ class Reporter {
   // host, the incarnation, the acknowledgement times, and those of the heard collectors that are
   // storing its reports. Of the collectors of a cut, it keeps those apart from this node.
   void report(Batch batch);
-  // The same for a tower.
+  // Fills in the same, and keeps it on disk until its batch is: see drafts.h.
+  void save_draft(Batch draft);
+  // As report(), for a tower.
   void report(SendRecord record);
 
   // Has every collector answer, a few times a second at most. Otherwise they answer only reports.
@@ -111,8 +114,8 @@ class Reporter {
   // Reports made since construction that two collectors do not hold yet.
   std::size_t unacknowledged() const { return sealed_at_.size(); }
 
-  // Some collector within reach lacks one of those.
-  bool is_delivering() const;
+  // Two collectors have been heard since then, and all that was made until then is acknowledged.
+  bool is_in_touch_since(Instant instant) const;
 
   // Some report is only in memory, since the disk has refused it or kept it waiting.
   bool is_bypassing() const { return bypassing_; }
@@ -122,7 +125,10 @@ class Reporter {
 
  private:
   void submit(Report report);
-  void submit(const std::optional<Incarnation>& record);
+  // It numbers a mark.
+  void submit(std::optional<Incarnation> record);
+  void submit_drafts(const IncarnationProgress& of);
+  void fill_in(Batch& batch);
   void note_spool_opened();
   // Nodes may move, so it is called again and again.
   void note_machines();
@@ -152,6 +158,9 @@ class Reporter {
   IncarnationId confirmed_enrolment_ = 0;
   ProgressRecord progress_;
   Lineage lineage_;
+  const IncarnationId id_of_marks_ = random_id();
+  // By run, and whether they are readings.
+  std::map<std::pair<RunId, bool>, std::uint32_t> marks_made_;
 
   // On their way to the spool.
   std::map<ReportKey, std::string> unsaved_;

@@ -126,18 +126,22 @@ Duration AirGate::time_lost(std::uint32_t segment) const {
   return std::max(came - schedule_.needed_by(segment), Duration::zero());
 }
 
-RangeSet AirGate::add_to(Batch& batch) {
-  ensure(batch.segment == unsealed_);
-  Block& block = block_of(batch.segment);
-  batch.missing_slots = std::move(block.missing);
+void AirGate::describe(Batch& batch) const {
+  const Block& block = blocks_.at(batch.segment);
+  batch.missing_slots = block.missing;
   for (std::uint32_t slot = 0; slot < block.packets.size(); ++slot) {
     if (!block.packets[slot]) batch.missing_slots.add(Range::only(slot));
   }
   batch.lagged = block.lagged;
   batch.overdue = !block.overdue.empty();
-  batch.plans_heard = std::move(block.plans);
-  batch.feed_delays = std::move(block.delays);
-  RangeSet overdue = std::move(block.overdue);
+  batch.plans_heard = block.plans;
+  batch.feed_delays = block.delays;
+}
+
+RangeSet AirGate::add_to(Batch& batch) {
+  ensure(batch.segment == unsealed_);
+  RangeSet overdue = block_of(batch.segment).overdue;
+  describe(batch);
   forget_before(batch.segment + 1);
   ring_.announce({origin_, unsealed_});
   return overdue;

@@ -64,7 +64,9 @@ class AirGate {
   // By how much the feed left its phones less than a frame's time.
   Duration time_lost(std::uint32_t segment) const;
 
-  // Ends the oldest segment, and gives its batch what the feed brought. Returns the slots that came
+  // Gives the batch of a released block what the feed brought.
+  void describe(Batch& batch) const;
+  // The same for the oldest segment, which it ends. Returns the slots that came
   // after the block was needed, but before its end.
   RangeSet add_to(Batch& batch);
 

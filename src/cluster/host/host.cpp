@@ -17,6 +17,7 @@
 #include "cluster/evidence/link_log.h"
 #include "cluster/feed/host_feed.h"
 #include "cluster/feed/timing.h"
+#include "cluster/host/farewell.h"
 #include "cluster/host/host_run.h"
 #include "cluster/host/sealing.h"
 #include "core/base/error.h"
@@ -82,18 +83,23 @@ class Host final : public Role {
 
   void leave() override {
     is_leaving_ = true;
-    looks_.reset();
     retry_.reset();
-    if (run_ && run_->has_begun()) {
+    if (!run_ || !run_->has_begun() || run_->is_over()) return say_goodbye();
+    farewell_.emplace(context_.loop, *run_, reporter_, [this] {
       watch_the_feed();
-      reporter_.say_goodbye();
-    }
+      say_goodbye();
+    });
+  }
+
+  bool has_left() const override { return !run_ && reporter_.unacknowledged() == 0; }
+
+ private:
+  void say_goodbye() {
+    looks_.reset();
+    if (run_ && run_->has_begun()) reporter_.say_goodbye();
     run_.reset();
   }
 
-  bool has_left() const override { return !reporter_.is_delivering(); }
-
- private:
   std::string trouble() const {
     if (!feed_.is_supplied()) return "it has no way to a tower";
     const std::string on_air = run_ && run_->has_begun() ? run_->obstacle() : "";
@@ -101,7 +107,10 @@ class Host final : public Role {
   }
 
   void set_up(const RunSettings& settings) {
-    if (is_leaving_) return;
+    if (is_leaving_) {  // The feed tells nothing more of the run that it is leaving.
+      farewell_.reset();
+      return say_goodbye();
+    }
     if (settings.id != run_id_) remember_unconfirmed(settings);
     if (settings.id != run_id_ && was_long_away()) reporter_.retire_enrolment();
     run_.reset();
@@ -191,6 +200,9 @@ class Host final : public Role {
   void look() {
     reporter_.listen();
     confirm_earlier_runs();
+    if (feed_.clock() && origin(BootClock::now()) < watch_.log().started()) {
+      reporter_.close_run_despite_mark();
+    }
     if (feed_.predates_start()) reporter_.confirm_enrolment();
     if (!run_) {
       watch_.look();
@@ -274,11 +286,11 @@ class Host final : public Role {
   // When run time was 0, at the latest.
   Instant origin(Instant now) const { return now - feed_.clock()->at_least(now); }
 
-  RangeSet children_during(Instant sent_from, Duration block_end) {
+  void add_links(Batch& batch, Instant sent_from, const SegmentTimes& times) {
     const Instant now = BootClock::now();
     children_.note(feed_.take_children(), now);
-    children_.forget_before(sent_from);
-    return children_.between(sent_from, origin(now) + block_end);
+    batch.children = children_.between(sent_from, origin(now) + times.block_end(batch.segment));
+    batch.collectors_heard = reporter_.heard_since(sent_from);
   }
 
   void mark(const std::optional<FeedFailures::Failure>& failure) {
@@ -297,9 +309,14 @@ class Host final : public Role {
             .resumed_slowly = std::bind_front(&Reporter::mark_slow_resume, &reporter_),
             .sealed =
                 [this, times = scenario.times()](Batch batch, Instant sent_from) {
-                  batch.children = children_during(sent_from, times.block_end(batch.segment));
-                  batch.collectors_heard = reporter_.heard_since(sent_from);
+                  add_links(batch, sent_from, times);
+                  children_.forget_before(sent_from);
                   reporter_.report(std::move(batch));
+                },
+            .drafted =
+                [this, times = scenario.times()](Batch draft, Instant sent_from) {
+                  add_links(draft, sent_from, times);
+                  reporter_.save_draft(std::move(draft));
                 },
             .froze = [this](Range segments) { reporter_.mark_frozen(segments); },
             .readings = [this] { return feed_.readings(); },
@@ -321,6 +338,7 @@ class Host final : public Role {
   Reporter reporter_;
   OnFatalSignal crash_;
   std::optional<HostRun> run_;
+  std::optional<Farewell> farewell_;
   std::optional<FeedFailures> feed_failures_;  // Once the run has begun.
   HostFeed feed_;
   Instant enrolled_at_;

@@ -40,6 +40,13 @@ void blame_the_feed(Batch& batch, double share_of_time) {
   }
 }
 
+// Some present phone is below its target, or was not played to the end.
+bool has_a_miss(const Batch& batch, std::span<const std::uint32_t> targets) {
+  return !std::ranges::equal(batch.outcomes, targets, [](Outcome one, std::uint32_t target) {
+    return one.absent != Absence::kPresent || (one.cause < Cause::kFailed && one.layer >= target);
+  });
+}
+
 }  // namespace
 
 HostRun::HostRun(Loop& loop, Metrics& metrics, RunSettings settings, std::uint32_t host,
@@ -91,7 +98,7 @@ void HostRun::tick() {
       note_resumption(now);
       tell_of_slow_resumption();
       tell_of_pauses();
-      owe_for_misses(now);
+      end_turns(now);
       seal_due_segments(finished, now);
       confirm_clock(now);
     }
@@ -250,17 +257,35 @@ void HostRun::tell_of_slow_resumption() {
   }
 }
 
-// Nor may a kill after a segment's turn excuse what overload or a crash cost in it. For slots that
-// were late or missing, see FeedFailures.
-void HostRun::owe_for_misses(Instant now) {
-  for (in_turn_ = std::max(in_turn_, unsealed_); in_turn_ < scenario_.segments; ++in_turn_) {
+// Nor may a kill after a segment's turn excuse a miss in it. For slots that were late or missing,
+// see FeedFailures.
+void HostRun::end_turns(Instant now) {
+  for (in_turn_ = std::max(in_turn_, unsealed_); in_turn_ < end_; ++in_turn_) {
     const Turn turn = turn_on_this_clock(in_turn_);
     if (now < turn.ends) break;
-    if (gate_.had_every_slot_in_time(in_turn_) && own_absence_in(turn) == Absence::kPresent &&
-        pool_->has_missed(turn)) {
-      handlers_.owes_before(in_turn_ + 1);
-    }
+    if (gate_.had_every_slot_in_time(in_turn_)) draft(turn);
   }
+}
+
+void HostRun::draft(const Turn& turn) {
+  const std::uint32_t segment = turn.segment;
+  Batch batch{.segment = segment};
+  const Duration last_decode = pool_->enter_outcomes(batch, turn);
+  note_absences(batch, turn);
+  if (!has_a_miss(batch, targets_by_seat(settings_, host_, segment))) return;
+
+  const Instant origin = gate_.origin_of(segment);
+  if (segment >= finished_) timeliness_.note_decoding(segment, origin, BootClock::now());
+  timeliness_.note_last_decode(segment, last_decode);
+  timeliness_.flag(batch, handlers_.readings());
+  gate_.describe(batch);
+  handlers_.drafted(std::move(batch),
+                    origin + schedule_.send_time(schedule_.first_slot_of(segment)));
+}
+
+void HostRun::end_after_past_turns() {
+  tick();
+  end_ = std::max(in_turn_, unsealed_);
 }
 
 void HostRun::seal_due_segments(std::uint32_t finished, Instant now) {
@@ -274,7 +299,8 @@ void HostRun::seal_due_segments(std::uint32_t finished, Instant now) {
   };
   const bool all_in =
       all_in_since_ && (is_confirmed(last, *all_in_since_) || now > *all_in_since_ + kSealDelay);
-  for (; !is_over(); ++unsealed_) {
+  next_seal_ = Instant::max();
+  for (; unsealed_ < end_; ++unsealed_) {
     const Instant origin = gate_.origin_of(unsealed_);
     next_seal_ = origin + seal_time(scenario_, unsealed_, unsealed_ < finished);
     if (all_in || next_seal_ <= now) {
@@ -284,7 +310,7 @@ void HostRun::seal_due_segments(std::uint32_t finished, Instant now) {
     const Instant decoded = all_in_since_.value_or(next_seal_ - kSealDelay);
     const std::uint32_t awaited = all_in_since_ ? last : unsealed_;
     if (decoded <= now && !is_confirmed(awaited, decoded)) handlers_.ask_time();
-    const std::uint32_t owed = first_not_owed(scenario_, unsealed_, now - origin);
+    const std::uint32_t owed = std::min(end_, first_not_owed(scenario_, unsealed_, now - origin));
     if (owed > unsealed_ && !is_catching_up(watch_.log().woke_at(), now))
       handlers_.owes_before(owed);
     break;

@@ -35,6 +35,8 @@ struct HostRunHandlers {
   std::function<void(std::uint32_t segments)> resumed_slowly = [](std::uint32_t) {};
   // With the time at which its first slot was due to be sent.
   std::function<void(Batch batch, Instant sent_from)> sealed;
+  // The same, as a turn ends in which a phone has missed: see drafts.h.
+  std::function<void(Batch draft, Instant sent_from)> drafted = [](const Batch&, Instant) {};
   // These may have been sealed by a clock that had stood still with the whole machine.
   std::function<void(Range segments)> froze = [](Range) {};
   // The latest words of the keepers of the time.
@@ -58,14 +60,21 @@ class HostRun {
   // Tells `froze` of what was sealed then, unless its decodes had that much to spare.
   void take_back(const LeapRecord::Behind& behind);
 
+  // Seals what is due, which may be much after a pause.
+  void catch_up() { tick(); }
+  // It will seal only the segments whose turn is over by now.
+  void end_after_past_turns();
+  // It will seal no more, and no batch awaits a reading of the clock.
+  bool has_ended() const { return unsealed_ >= end_ && !timeliness_.latest_unconfirmed(); }
+
   const Timeliness& timeliness() const { return timeliness_; }
   bool has_begun() const { return clock_.has_value(); }
   bool is_ready() const { return is_over() || pool_->is_ready(); }
   std::string obstacle() const { return is_over() ? "" : pool_->obstacle(); }
   std::uint32_t most_to_restart() const { return is_over() ? 0 : pool_->most_to_restart(); }
+  bool is_over() const { return clock_ && unsealed_ == scenario_.segments; }
 
  private:
-  bool is_over() const { return clock_ && unsealed_ == scenario_.segments; }
   void tick();
   bool others_are_done(Instant now) const;
   void wind_up();
@@ -80,7 +89,8 @@ class HostRun {
   void tell_of_pauses();
   void note_resumption(Instant now);
   void tell_of_slow_resumption();
-  void owe_for_misses(Instant now);
+  void end_turns(Instant now);
+  void draft(const Turn& turn);
   void seal_due_segments(std::uint32_t finished, Instant now);
   void seal(std::uint32_t segment, Instant now);
   Absence own_absence_in(const Turn& turn) const;
@@ -110,6 +120,7 @@ class HostRun {
   std::uint32_t segments_to_resume_ = 0;  // Since the last batch.
   bool resumed_slowly_ = false;
   std::uint32_t unsealed_ = 0;
+  std::uint32_t end_ = scenario_.segments;  // The first that it will not seal.
   // The first segment whose turn was not over: at the last tick, and when the last leap showed.
   std::uint32_t in_turn_ = 0;
   std::uint32_t in_turn_at_leap_ = 0;

@@ -41,13 +41,19 @@ Duration Timeliness::time_to_spare(std::uint32_t segment, Instant origin) const 
   return origin + times_.deadline(segment) - decoded->second.done_by;
 }
 
-void Timeliness::add_to(Batch& batch, Readings readings) {
+void Timeliness::flag(Batch& batch, Readings readings) const {
   const auto has_layer = [](Outcome outcome) { return outcome.layer > 0; };
   if (!is_confirmed(batch.segment, readings) && std::ranges::any_of(batch.outcomes, has_layer)) {
-    const Instant decoded_by = unsealed_.at(batch.segment).done_by;
-    const TowerSet towers = timely_for(batch.segment, readings);
-    batch.unconfirmed = flagged_[batch.segment] = {boot_number(), decoded_by, towers};
-    if (towers == 0) unanswered_.insert(decoded_by);
+    batch.unconfirmed = {boot_number(), unsealed_.at(batch.segment).done_by,
+                         timely_for(batch.segment, readings)};
+  }
+}
+
+void Timeliness::add_to(Batch& batch, Readings readings) {
+  flag(batch, readings);
+  if (const auto& unconfirmed = batch.unconfirmed) {
+    flagged_[batch.segment] = *unconfirmed;
+    if (unconfirmed->timely_for == 0) unanswered_.insert(unconfirmed->decoded_by);
   }
   unsealed_.erase(batch.segment);
 }

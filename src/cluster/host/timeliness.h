@@ -34,6 +34,8 @@ class Timeliness {
   Duration time_to_spare(std::uint32_t segment, Instant origin) const;
 
   // Flags the batch if it has a layer that the readings do not confirm for both towers.
+  void flag(Batch& batch, Readings readings) const;
+  // The same at its seal. Further readings are then awaited for it.
   void add_to(Batch& batch, Readings readings);
 
   // Those readings that must be reported, since they may confirm a flagged batch. The first

@@ -78,6 +78,9 @@ struct RoleStatus {
   bool stopped = false;
 };
 
+// From the request to end. It is less than a supervisor waits.
+inline constexpr Duration kTimeToLeave = std::chrono::milliseconds(3500);
+
 class Role {
  public:
   virtual ~Role() = default;

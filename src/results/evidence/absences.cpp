@@ -5,12 +5,12 @@
 namespace layercast::inline results {
 
 Absences::Absences(const RunSettings& settings, const Holdings& holdings,
-                   std::span<const Incarnation> records)
+                   std::span<const Incarnation> records, std::span<const HostReading> readings)
     : settings_(settings),
       gaps_(find_gaps(settings, holdings, records)),
       accounted_(segments_accounted_for(settings, holdings, records)),
       forgotten_of_hosts_(find_forgotten(holdings, records).of_hosts),
-      clocks_(settings, holdings, records) {
+      clocks_(settings, holdings, records, readings) {
   for (const Gaps& gaps : gaps_) {
     down_.add(gaps.down);
     down_.add(gaps.in_doubt);

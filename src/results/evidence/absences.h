@@ -20,7 +20,7 @@ class Absences {
 
   // Keeps a reference to the settings. `records` are the incarnations among the holdings.
   Absences(const RunSettings& settings, const Holdings& holdings,
-           std::span<const Incarnation> records);
+           std::span<const Incarnation> records, std::span<const HostReading> readings = {});
 
   // For each host.
   const std::vector<Gaps>& gaps() const { return gaps_; }

@@ -29,7 +29,7 @@ std::vector<std::uint32_t> targets_by_seat(const RunSettings& settings, std::uin
 }
 
 HostClocks::HostClocks(const RunSettings& settings, const Holdings& holdings,
-                       std::span<const Incarnation> records)
+                       std::span<const Incarnation> records, std::span<const HostReading> readings)
     : settings_(settings) {
   for (const auto& [writer, held] : holdings) {
     const std::uint32_t tower = writer.first - kFirstTowerWriter;
@@ -45,7 +45,8 @@ HostClocks::HostClocks(const RunSettings& settings, const Holdings& holdings,
     if (!mark.frozen.empty()) frozen_[{record.host, mark.of}].add(mark.frozen);
     if (mark.reading) readings_[{record.host, mark.boot}].push_back(*mark.reading);
   }
-  for (auto& [clock, readings] : readings_) std::ranges::sort(readings, {}, &ClockReading::at);
+  for (const HostReading& one : readings) readings_[{one.host, one.boot}].push_back(one.reading);
+  for (auto& [clock, own] : readings_) std::ranges::sort(own, {}, &ClockReading::at);
 }
 
 void HostClocks::note_freeze(Batch& batch) const {
@@ -119,7 +120,11 @@ void HostClocks::demand_confirmation(Batch& batch, bool is_cut_off) const {
 bool awaits_clock_readings(const ReportStore& store, const RunSettings& settings) {
   const std::vector<Incarnation> records = incarnations_in(store, settings.id);
   const Holdings holdings = store.holdings(settings.id);
-  const HostClocks clocks(settings, holdings, records);
+  std::vector<HostReading> readings;
+  for (const Report& report : store.of_segment(settings.id, kFirstReading)) {
+    readings.push_back(reading_in(std::get<Incarnation>(unseal(report))));
+  }
+  const HostClocks clocks(settings, holdings, records, readings);
   for (const auto& [writer, held] : holdings) {
     const RangeSet segments = held.shared_with(RangeSet({0, settings.scenario.segments}));
     if (writer.first >= kFirstTowerWriter || segments.empty()) continue;

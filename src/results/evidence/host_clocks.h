@@ -21,11 +21,21 @@ namespace layercast::inline results {
 std::vector<std::uint32_t> targets_by_seat(const RunSettings& settings, std::uint32_t host,
                                            std::uint32_t segment);
 
+// All that a mark with a reading says.
+struct HostReading {
+  std::uint32_t host = 0;
+  std::uint64_t boot = 0;
+  ClockReading reading;
+};
+inline HostReading reading_in(const Incarnation& record) {
+  return {record.host, record.mark->boot, *record.mark->reading};
+}
+
 class HostClocks {
  public:
-  // Keeps a reference to the settings.
+  // Keeps a reference to the settings. `readings` are those that are not among the records.
   HostClocks(const RunSettings& settings, const Holdings& holdings,
-             std::span<const Incarnation> records);
+             std::span<const Incarnation> records, std::span<const HostReading> readings = {});
 
   // As Batch::mark_frozen(), if it may have been sealed by a clock that had stood still.
   void note_freeze(Batch& batch) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "results/evidence/drafts.h"
 #include "results/evidence/format_1/witness_rule.h"
 #include "results/evidence/format_2/cut_rule.h"
 #include "results/evidence/format_3/excuse_rule.h"
@@ -12,7 +13,7 @@ Rulings::Rulings(const RunSettings& settings, const Holdings& holdings,
                  const SegmentClaims& records, const Consult& consult)
     : settings_(settings),
       formats_(records.formats),
-      absences_(settings, holdings, records.incarnations) {
+      absences_(settings, holdings, records.incarnations, records.readings) {
   if (!formats_.empty() && *formats_.begin() >= kFormatOf06) {
     lost_.emplace(settings, holdings, records.incarnations, absences_.gaps(),
                   [&](std::uint32_t segment) { return consult(segment).towers.sightings; });
@@ -36,6 +37,7 @@ SegmentOutcomes Rulings::on(std::uint32_t segment, SegmentClaims claims,
   const int format = earlier.empty() ? kReportFormat : *earlier.begin();
   earlier.erase(earlier.lower_bound(kOldestFormatOfTodaysRule), earlier.end());
   const std::uint32_t budget = settings_.scenario.budget;
+  settle_drafts(claims.batches);
   WhileDown while_down;
   if (earlier == std::set{1}) {
     apply_witness_rule(settings_.scenario, claims.batches, [&](std::uint32_t later) {

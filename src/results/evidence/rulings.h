@@ -16,19 +16,23 @@
 
 namespace layercast::inline results {
 
-// All that was reported under one segment's number, or under kIncarnationRecord.
+// All that was reported under one segment's number: see ReportStore::of_segment().
 struct SegmentClaims {
   std::vector<Batch> batches;
   TowersWord towers;
   std::vector<Incarnation> incarnations;
-  std::set<int> formats;  // Of the hosts' reports.
+  std::vector<HostReading> readings;  // The numbered ones, which may be millions.
+  std::set<int> formats;              // Of the hosts' reports.
 
   void add(Batch batch) {
     towers.add(batch);
     batches.push_back(std::move(batch));
   }
   void add(const SendRecord& record) { towers.add(record); }
-  void add(Incarnation record) { incarnations.push_back(std::move(record)); }
+  void add(Incarnation record) {
+    if (record.number && record.is_reading()) return readings.push_back(reading_in(record));
+    incarnations.push_back(std::move(record));
+  }
 };
 
 class Rulings {

@@ -74,7 +74,7 @@ struct Incarnation {
     Death death = Death::kKilled;
     // A host had every slot of these.
     Range fed;
-    // It owed these, and ended before it had sealed them. So no batch of them will come.
+    // It owed these, and ended before it had sealed them. So only a draft can come.
     Range unsealed;
 
     bool operator==(const Previous&) const = default;
@@ -140,6 +140,11 @@ struct Incarnation {
 
   // The run's, which orders runs. 0 for a tower, and if it is not known.
   std::uint64_t serial = 0;
+
+  // A process numbers its marks under one id, so that a list names them all by one range. Readings
+  // of the clock are counted by themselves.
+  std::optional<std::uint32_t> number;
+  bool is_reading() const { return mark && mark->reading; }
 
   // It keeps the one in which it was first sealed, as batches and towers' records do.
   int format = kReportFormat;
@@ -255,6 +260,9 @@ struct Batch {
   Histogram acknowledgement_times;
   // The hosts that had a link to its feed at any time while the block was on its way.
   RangeSet children;
+
+  // It was saved as the turn ended, and its process ended before the seal. See drafts.h.
+  bool is_draft = false;
 
   int format = kReportFormat;
 

@@ -161,11 +161,19 @@ Message open(const Report& report) {
   return message;
 }
 
+// A draft's key is not its batch's, since collectors may hold that although the host's disk lacks
+// it. This leads from an incarnation to what its key has, and back.
+IncarnationId flipped_if(bool is_draft, IncarnationId id) { return is_draft ? ~id : id; }
+
+std::uint32_t first_number_for(const Incarnation& mark) {
+  return mark.is_reading() ? kFirstReading : kFirstMark;
+}
+
 Batch unseal_batch(const Report& report) {
   const auto sealed = open<wire::SealedBatch>(report);
   return {.run = report.key.run,
           .host = report.key.host,
-          .incarnation = report.key.incarnation,
+          .incarnation = flipped_if(sealed.is_draft(), report.key.incarnation),
           .segment = report.key.segment,
           .outcomes = unpack_outcomes(sealed),
           .plans_heard = {sealed.plans_heard().begin(), sealed.plans_heard().end()},
@@ -191,6 +199,7 @@ Batch unseal_batch(const Report& report) {
           .feed_delays = unpack(sealed.feed_delays()),
           .acknowledgement_times = unpack(sealed.acknowledgement_times()),
           .children = from_stored(sealed.children()),
+          .is_draft = sealed.is_draft(),
           .format = format_of(report)};
 }
 
@@ -246,6 +255,11 @@ Incarnation unseal_incarnation(const Report& report) {
     incarnation.unsaved = {unsaved.host(), {unsaved.begin(), unsaved.end()}, unsaved.id()};
     if (unsaved.has_watcher()) incarnation.unsaved->watcher = unsaved.watcher();
   }
+  if (report.key.segment != kIncarnationRecord) {
+    require((incarnation.mark || incarnation.unsaved) &&
+            incarnation.is_reading() == (report.key.segment < kFirstMark));
+    incarnation.number = report.key.segment - first_number_for(incarnation);
+  }
   return incarnation;
 }
 
@@ -278,8 +292,9 @@ Report seal(const Batch& batch) {
   pack(batch.feed_delays, *sealed.mutable_feed_delays());
   pack(batch.acknowledgement_times, *sealed.mutable_acknowledgement_times());
   if (!batch.children.empty()) *sealed.mutable_children() = to_stored(batch.children);
-  return wrap({batch.run, batch.host, batch.incarnation, batch.segment}, sealed.SerializeAsString(),
-              batch.format);
+  sealed.set_is_draft(batch.is_draft);
+  return wrap({batch.run, batch.host, flipped_if(batch.is_draft, batch.incarnation), batch.segment},
+              sealed.SerializeAsString(), batch.format);
 }
 
 Report seal(const SendRecord& record) {
@@ -330,12 +345,14 @@ Report seal(const Incarnation& incarnation) {
       stored.set_end(failure->segments.end);
     }
   }
-  return wrap({incarnation.run, incarnation.host, incarnation.id, kIncarnationRecord},
+  const std::uint32_t place =
+      incarnation.number ? first_number_for(incarnation) + *incarnation.number : kIncarnationRecord;
+  return wrap({incarnation.run, incarnation.host, incarnation.id, place},
               sealed.SerializeAsString(), incarnation.format);
 }
 
 std::variant<Batch, SendRecord, Incarnation> unseal(const Report& report) {
-  if (report.key.segment == kIncarnationRecord) return unseal_incarnation(report);
+  if (!report.key.is_of_a_segment()) return unseal_incarnation(report);
   if (report.key.host >= kFirstTowerWriter) return unseal_send_record(report);
   return unseal_batch(report);
 }

@@ -12,12 +12,18 @@ namespace layercast::inline results {
 
 // Stands in a key's segment for the record of the incarnation itself.
 inline constexpr std::uint32_t kIncarnationRecord = 0xffffffff;
+// Numbered marks stand there from these on: see Incarnation::number.
+inline constexpr std::uint32_t kFirstReading = 0x80000000;
+inline constexpr std::uint32_t kFirstMark = 0xc0000000;
 
 struct ReportKey {
   RunId run = 0;
   std::uint32_t host = 0;
   IncarnationId incarnation = 0;
   std::uint32_t segment = 0;
+
+  // A batch's, or a tower's record's.
+  bool is_of_a_segment() const { return segment < kFirstReading; }
 
   // NOLINTNEXTLINE(modernize-use-nullptr): it mistakes the comparison with 0 that this makes.
   auto operator<=>(const ReportKey&) const = default;

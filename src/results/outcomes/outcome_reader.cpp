@@ -1,6 +1,7 @@
 #include "results/outcomes/outcome_reader.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "core/base/error.h"
 #include "results/format/envelope.h"
@@ -41,10 +42,13 @@ OutcomeReader::OutcomeReader(const RunDirectory& run)
     : settings_(run.settings()),
       written_off_(run.written_off()),
       reports_(run, damage_.unreadable_stores) {
-  const Contents records = contents_of(kIncarnationRecord);
-  records_damaged_ = records.is_damaged || reports_.may_lack_any();
+  Contents records = contents_of(kIncarnationRecord);
+  Contents readings = contents_of(kFirstReading);
+  records.claims.readings = std::move(readings.claims.readings);
+  records_damaged_ = records.is_damaged || readings.is_damaged || reports_.may_lack_any();
   rulings_.emplace(settings_, reports_.holdings(), records.claims, [this](std::uint32_t segment) {
     Contents contents = peek(segment);
+    inquest_damaged_ = inquest_damaged_ || contents.is_damaged;
     return contents.is_damaged ? SegmentClaims() : std::move(contents.claims);
   });
 }
@@ -57,7 +61,9 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
     refuse("a batch does not fit the run's hosts, phones, layers or slots");
     return true;
   });
-  const auto writer = [](const Batch& batch) { return std::pair(batch.host, batch.incarnation); };
+  const auto writer = [](const Batch& batch) {
+    return std::tuple(batch.host, batch.incarnation, batch.is_draft);
+  };
   if (std::ranges::adjacent_find(batches, {}, writer) != batches.end()) {
     damage_.conflicting_segments.add(Range::only(segment));
   }
@@ -75,7 +81,8 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
     HostOutcomes& host = outcomes.hosts[index];
     const bool is_given_up =
         host.is_lost && host.doubt != Doubt::kNone && written_off_.contains(index);
-    if (is_given_up || (lacks_evidence && (!evident[index] || contents.lost.contains(index)))) {
+    if (is_given_up || (host.is_lost && inquest_damaged_) ||
+        (lacks_evidence && (!evident[index] || contents.lost.contains(index)))) {
       host = {.slowest_resume = host.slowest_resume};
     }
   }

@@ -59,6 +59,8 @@ class OutcomeReader {
   Damage damage_;
   ReportUnion reports_;
   bool records_damaged_ = false;
+  // A damaged segment was among those from which LostHosts rules on all others.
+  bool inquest_damaged_ = false;
   std::optional<Rulings> rulings_;
 };
 

@@ -121,16 +121,26 @@ Stored insert(Database& database, Writer& writer, const Report& report) {
   return Stored::kNew;
 }
 
+Range filed_under(std::uint32_t segment) {
+  if (segment == kFirstReading) return {kFirstReading, kFirstMark};
+  return {segment == kIncarnationRecord ? kFirstMark : segment, std::uint64_t{segment} + 1};
+}
+
 std::vector<Report> rows_of(Database& database, RunId run, std::uint32_t segment) {
+  const Range wanted = filed_under(segment);
   SQLite::Statement& rows = database.query(
-      "SELECT host, incarnation, bytes FROM runs CROSS JOIN reports ON reports.run = runs.number "
-      "CROSS JOIN writers ON writers.number = writer WHERE id = ? AND segment = ?",
-      run, segment);
+      "SELECT host, incarnation, segment, bytes FROM runs "
+      "CROSS JOIN reports ON reports.run = runs.number "
+      "CROSS JOIN writers ON writers.number = writer WHERE id = ? AND segment >= ? AND segment < ?",
+      run, wanted.begin, wanted.end);
   std::vector<Report> reports;
   while (rows.executeStep()) {
     const IncarnationId incarnation = rows.getColumn(1).getInt64();
-    reports.push_back(
-        {{run, rows.getColumn(0).getUInt(), incarnation, segment}, rows.getColumn(2).getString()});
+    reports.push_back({{run, rows.getColumn(0).getUInt(), incarnation, rows.getColumn(2).getUInt()},
+                       rows.getColumn(3).getString()});
+    // A damaged tree may lead to other rows.
+    const std::uint32_t found = reports.back().key.segment;
+    if (found < wanted.begin || found >= wanted.end) reports.pop_back();
   }
   return reports;
 }
@@ -198,6 +208,22 @@ struct Names {
 
 }  // namespace
 
+std::vector<ReportKey> keys_under(std::uint32_t segment, RunId run, const Holdings& holdings,
+                                  std::size_t most_of_one) {
+  const Range wanted = filed_under(segment);
+  std::vector<ReportKey> keys;
+  for (const auto& [writer, held] : holdings) {
+    const std::size_t most = keys.size() + most_of_one;
+    for (const Range range : held.ranges()) {
+      const std::uint64_t end = std::min(range.end, wanted.end);
+      for (auto at = std::max(range.begin, wanted.begin); at < end && keys.size() < most; ++at) {
+        keys.push_back({run, writer.first, writer.second, static_cast<std::uint32_t>(at)});
+      }
+    }
+  }
+  return keys;
+}
+
 ReportStore::ReportStore(const Path& file, Access access)
     : database_(std::make_unique<Database>(file, kSchema, access)) {}
 
@@ -232,12 +258,11 @@ ReportStore::Segment ReportStore::checked_segment(RunId run, std::uint32_t segme
   return database_->read([&] {
     Segment found{rows_of(*database_, run, segment)};
     try {
-      Holdings listed = lists_of(*database_, run);
-      std::erase_if(listed, [&](const auto& writer) { return !writer.second.contains(segment); });
-      const auto strike_out = [&](const Report& report) {
-        return listed.erase({report.key.host, report.key.incarnation}) > 0;
-      };
-      found.as_listed = std::ranges::all_of(found.reports, strike_out) && listed.empty();
+      std::vector<ReportKey> keys(found.reports.size());
+      std::ranges::transform(found.reports, keys.begin(), &Report::key);
+      std::ranges::sort(keys);
+      found.as_listed =
+          keys == keys_under(segment, run, lists_of(*database_, run), keys.size() + 1);
     } catch (const DamagedFile&) {
       found.as_listed = false;
     }

@@ -20,6 +20,11 @@ namespace layercast::inline results {
 // Which reports of one run somebody holds: for each host and incarnation, the keys' segments.
 using Holdings = std::map<std::pair<std::uint32_t, IncarnationId>, RangeSet>;
 
+// In order, the keys of what ReportStore::of_segment() should give. A damaged list may name
+// billions, so it gives only so many of each writer.
+std::vector<ReportKey> keys_under(std::uint32_t segment, RunId run, const Holdings& holdings,
+                                  std::size_t most_of_one);
+
 class Database;
 
 enum class Stored {
@@ -41,6 +46,7 @@ class ReportStore {
   std::vector<Stored> add(std::span<const Report> reports);
 
   std::optional<Report> find(const ReportKey& key) const;
+  // kFirstReading stands for all numbered readings, and kIncarnationRecord for all other records.
   std::vector<Report> of_segment(RunId run, std::uint32_t segment) const;
   struct Segment {
     std::vector<Report> reports;

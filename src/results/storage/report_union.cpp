@@ -53,12 +53,12 @@ ReportUnion::Segment ReportUnion::of_segment(std::uint32_t segment, Troubles& tr
   std::ranges::sort(reports, {}, [](const Report& one) { return std::tie(one.key, one.bytes); });
   reports.erase(std::unique(reports.begin(), reports.end()), reports.end());
 
-  std::set<std::pair<std::uint32_t, IncarnationId>> whole;
+  std::vector<ReportKey> whole;
   for (const Report& report : reports) {
-    if (is_whole(report)) whole.emplace(report.key.host, report.key.incarnation);
+    if (is_whole(report)) whole.push_back(report.key);
   }
-  for (const auto& [writer, held] : holdings_) {
-    if (held.contains(segment) && !whole.contains(writer)) found.lost.insert(writer.first);
+  for (const ReportKey& key : keys_under(segment, run_, holdings_, whole.size() + 1)) {
+    if (!std::ranges::binary_search(whole, key)) found.lost.insert(key.host);
   }
   return found;
 }

@@ -130,6 +130,54 @@ TEST_F(Collectors, ABatchTellsHowLongEarlierOnesWaited) {
             3);
 }
 
+// S553.
+TEST_F(Collectors, TenTimesTheMarksMakeNoLongerList) {
+  start_all();
+  RunningReporter host(cluster, "host-1");
+  const RunningMirror operators(cluster);
+  host.reporter->begin(kRun, 0);
+  const auto listed_after = [&](Range segments) {
+    for (auto segment = segments.begin; segment < segments.end; ++segment) {
+      host.report(Range::only(segment));
+      host.reporter->mark_reading(kRun, {BootClock::now()});
+      host.reporter->mark_frozen(Range::only(segment));
+      host.reporter->mark_unsaved(kRun, 1, Range::only(segment), segment, /*has_ended=*/true);
+    }
+    EXPECT_TRUE(
+        eventually([&] { return count(operators.mirror.holdings()) == 4 * segments.end + 1; }));
+    return serialize(Inventory{{{kRun, operators.mirror.holdings()}}}).size();
+  };
+  const std::size_t early = listed_after({0, 10});
+  EXPECT_EQ(listed_after({10, 100}), early);
+  const ReportStore copy(operators.folder / "outcomes.db", ReportStore::Access::kReadOnly);
+  EXPECT_EQ(copy.of_segment(kRun, kFirstReading).size(), 100);
+  EXPECT_EQ(incarnations_in(copy, kRun).size(), 201);
+  EXPECT_TRUE(copy.checked_segment(kRun, kIncarnationRecord).as_listed);
+}
+
+// S481.
+TEST_F(Collectors, ASuccessorReportsTheDraftsThatGotNoBatch) {
+  start_all();
+  RunningReporter host(cluster, "host-1");
+  host.reporter->begin(kRun, 0);
+  for (const std::uint32_t segment : {0, 1, 2}) host.reporter->save_draft(batch_of(segment));
+  host.report({0, 1});
+  ASSERT_TRUE(eventually([&] {
+    const auto found = read_progress(cluster.root / "host-1" / kProgressFile);
+    return found && found->progress.unsealed == Range{1, 3};
+  }));
+  host.reporter.emplace(host.context);
+  ASSERT_TRUE(eventually([&] { return on_disk(file_of(0)) == 4; }));
+
+  const ReportStore store(file_of(0), ReportStore::Access::kReadOnly);
+  for (const std::uint32_t segment : {0, 1, 2}) {
+    const auto batch = std::get<Batch>(unseal(store.of_segment(kRun, segment).at(0)));
+    EXPECT_EQ(batch.is_draft, segment > 0);
+    EXPECT_EQ(batch.incarnation, records_in(file_of(0)).at(0).id);
+    EXPECT_EQ(batch.outcomes, batch_of(segment).outcomes);
+  }
+}
+
 TEST_F(Collectors, TheWaitsOfOneRunAreNotToldInTheNext) {
   start_all();
   RunningReporter host(cluster, "host-1");

@@ -78,6 +78,9 @@ class SegmentCheck:
         nothing, absent = 0xFFFF, 0x100
         ranks = np.full(len(self._excuses), nothing)
         for batch in batches:
+            # A draft's key has the complement of its incarnation, and it gives way to its batch.
+            if batch.is_draft and (batch.host, batch.incarnation ^ 2**64 - 1) in stored:
+                continue
             seats = self._timeline.settings.phones_of(batch.host)
             ranks[seats] = np.minimum(ranks[seats], batch.absent * absent + batch.layers)
         altered = ~self._reported | (self._run.layer != ranks % absent)

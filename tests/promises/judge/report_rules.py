@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from promises.faults import DISK_LOSSES, index_of
-from promises.history import FIRST_TOWER_WRITER, INCARNATION_RECORD, Acknowledged, Held, History
+from promises.history import FIRST_TOWER_WRITER, Acknowledged, Held, History, as_bits
 from promises.judge.findings import Findings, Rule
 from promises.judge.timeline import Timeline
 
@@ -19,23 +19,22 @@ Writer = tuple[int, int]
 
 
 class Reports:
-    """A set of hosts' reports: for each writer a bit a segment, and the next bit for its record."""
+    """A set of hosts' reports: a bit for each, by its writer and its series."""
 
     def __init__(self, segments: int, spans: Iterable[tuple[int, ...]] = ()) -> None:
         """A span is a host, an incarnation, a first segment and the one beyond the last."""
-        self.bits: dict[Writer, int] = defaultdict(int)
+        self.bits: dict[tuple[Writer, int], int] = defaultdict(int)
         for host, incarnation, first, beyond in spans:
             if host >= FIRST_TOWER_WRITER:
                 continue
-            if first == INCARNATION_RECORD:
-                first, beyond = segments, segments + 1
-            self.bits[host, incarnation] |= (1 << beyond) - (1 << first)
+            series, bits = as_bits(first, beyond)
+            self.bits[(host, incarnation), series] |= bits
 
     def __len__(self) -> int:
         return sum(bits.bit_count() for bits in self.bits.values())
 
     def writers_of(self, segment: int) -> list[Writer]:
-        return [writer for writer, bits in self.bits.items() if bits >> segment & 1]
+        return [w for (w, series), bits in self.bits.items() if not series and bits >> segment & 1]
 
     def without(self, other: "Reports") -> "Reports":
         rest = Reports(0)
@@ -45,7 +44,7 @@ class Reports:
         return rest
 
     def example(self) -> str:
-        (host, _), bits = next(iter(self.bits.items()))
+        ((host, _), _), bits = next(iter(self.bits.items()))
         return f"{len(self)} reports, such as host-{host + 1}'s number {bits.bit_length() - 1}"
 
 

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from promises.cluster import Node
-from promises.history import INCARNATION_RECORD, Acknowledged, Held, Log, now
+from promises.history import Acknowledged, Held, Log, as_bits, now
 from promises.link import BROKEN, Link, dial, stay_linked
 from promises.schema import message
 
@@ -48,13 +48,12 @@ class CollectorTap:
 
     async def _witness(self, link: Link) -> None:
         # A bit for each segment. Inventories repeat themselves, and only news is recorded.
-        known: dict[tuple[int, int, int, bool], int] = defaultdict(int)
+        known: dict[tuple[int, int, int, int], int] = defaultdict(int)
         while True:
             answer = message("ReportMessage").FromString(await link.receive())
             for run, host, incarnation, first, beyond in _acknowledged(answer):
-                is_record = first == INCARNATION_RECORD
-                bits = 1 if is_record else (1 << beyond) - (1 << first)
-                if bits & ~known[run, host, incarnation, is_record]:
-                    known[run, host, incarnation, is_record] |= bits
+                series, bits = as_bits(first, beyond)
+                if bits & ~known[run, host, incarnation, series]:
+                    known[run, host, incarnation, series] |= bits
                     span = run, host, incarnation, first, beyond
                     self._log.add(Acknowledged(now(), self._node.name, *span))

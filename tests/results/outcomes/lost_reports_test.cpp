@@ -62,6 +62,25 @@ TEST_F(LostReports, SoDoesOneThatIsListedAndGone) {
   EXPECT_THAT(damage.unreadable_stores, Not(IsEmpty()));
 }
 
+TEST_F(LostReports, SoDoesAReadingOfTheClock) {
+  change("DELETE FROM reports; DELETE FROM writers");
+  const Instant decoded(std::chrono::hours(1));
+  reports.clear();
+  for (Batch& batch : run.flawless_batches()) {
+    if (batch.host == 1) batch.unconfirmed = {.boot = 5, .decoded_by = decoded};
+    reports.push_back(seal(batch));
+  }
+  for (const std::uint32_t number : {0, 1}) {
+    const Incarnation::Mark mark{.reading = ClockReading{decoded}, .boot = 4 + number};
+    reports.push_back(seal(Incarnation{.run = kRun, .host = 1, .mark = mark, .number = number}));
+  }
+  run.store(reports);
+  EXPECT_GT(OutcomeReader(run.directory()).read(1).at({1, 0}).value().layer, 0);
+
+  change("DELETE FROM reports WHERE segment = " + std::to_string(kFirstReading + 1));
+  EXPECT_THAT(reported(), ElementsAre(true, false));
+}
+
 TEST_F(LostReports, ASalvageThatWasCutShortDoesNotHideTheDamage) {
   change("UPDATE writers SET segments = x'ff' WHERE host > 1");
   change("DELETE FROM reports" + of_tower);

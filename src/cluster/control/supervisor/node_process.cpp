@@ -23,8 +23,6 @@
 namespace layercast::inline control {
 namespace {
 
-constexpr Duration kTimeToLeave = std::chrono::seconds(2);
-
 // Where nodes share a machine, hosts that all seek new relays at once must not starve the towers.
 // Threads inherit the priority, so this comes before any is made.
 void yield_to_towers() {

@@ -56,7 +56,9 @@ SupervisedNode::~SupervisedNode() {
   }
 }
 
+// A pause or a cut would outlast this supervisor, and keep the node's last reports on its disk.
 void SupervisedNode::ask_to_end() {
+  if (std::exchange(cut_reminder_, nullptr)) signal_node(kHealSignal);
   signal_node(SIGTERM);
   signal_group(SIGCONT);
 }

@@ -141,10 +141,6 @@ bool ReceiverPool::is_done_with(const Turn& turn) const {
   return std::ranges::all_of(receivers_, [&](const auto& one) { return one.is_done_with(turn); });
 }
 
-bool ReceiverPool::has_missed(const Turn& turn) const {
-  return std::ranges::any_of(receivers_, [&](const auto& one) { return one.has_missed(turn); });
-}
-
 std::uint32_t ReceiverPool::slowest_resume() const {
   std::uint32_t most = 0;
   for (const ReceiverProcess& one : receivers_) most = std::max(most, one.slowest_resume());
@@ -157,6 +153,15 @@ std::string ReceiverPool::obstacle() const {
     if (!receiver.failure().empty()) return receiver.failure();
   }
   return {};
+}
+
+Duration ReceiverPool::enter_outcomes(Batch& batch, const Turn& turn) const {
+  batch.outcomes.resize(settings_.assignment().seats(host_));
+  Duration longest{};
+  for (const ReceiverProcess& receiver : receivers_) {
+    longest = std::max(longest, receiver.enter_outcomes(batch, turn));
+  }
+  return longest;
 }
 
 Duration ReceiverPool::add_to(Batch& batch, const Turn& turn, Instant now) {

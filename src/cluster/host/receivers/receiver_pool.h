@@ -38,14 +38,15 @@ class ReceiverPool {
   std::uint32_t reached() const;
   bool is_done_with(const Turn& turn) const;
   // And of any.
-  bool has_missed(const Turn& turn) const;
   std::uint32_t slowest_resume() const;
   // As most_to_restart(), by their first start. 0 until that is over, or if something struck it.
   std::uint32_t most_to_restart() const { return most_to_restart_; }
   // Why a receiver cannot start. Empty if nothing stands in the way.
   std::string obstacle() const;
 
-  // Enters all that comes from the receivers. Returns the longest of their decode times.
+  // As they stand. Returns the longest decode time.
+  Duration enter_outcomes(Batch& batch, const Turn& turn) const;
+  // The same, with all else that comes from the receivers. It ends the segment.
   Duration add_to(Batch& batch, const Turn& turn, Instant now);
   void doubt_misses_if_paused(Batch& batch, Instant from, Instant to, bool host_paused) const;
 

@@ -118,17 +118,7 @@ std::uint32_t ReceiverProcess::segments_to_resume(Instant at) const {
   return 1 + std::max(at - *resuming_since_, Duration::zero()) / scenario_.times().frame_length();
 }
 
-bool ReceiverProcess::has_missed(const Turn& turn) const {
-  if (failed_.touch(turn.begins, turn.ends)) return true;
-  if (absence_in(turn) != Absence::kPresent) return false;
-  for (std::uint32_t place = 0, phones = share_.phones(); place < phones; ++place) {
-    const PhoneResult result = table_.result(turn.segment, place).value_or(PhoneResult{});
-    if (result.outcome.cause == Cause::kMissed) return true;
-  }
-  return false;
-}
-
-Duration ReceiverProcess::add_to(Batch& batch, const Turn& turn, Instant now) {
+Duration ReceiverProcess::enter_outcomes(Batch& batch, const Turn& turn) const {
   // A process that broke by itself may have written anything first.
   const bool failed = failed_.touch(turn.begins, turn.ends);
   const Absence absence = failed ? Absence::kPresent : absence_in(turn);
@@ -144,6 +134,11 @@ Duration ReceiverProcess::add_to(Batch& batch, const Turn& turn, Instant now) {
     batch.latencies.add(result.latency);
   }
   if (down_or_failed_.touch(turn.begins, turn.ends)) doubt_misses(batch, Doubt::kMemory);
+  return longest;
+}
+
+Duration ReceiverProcess::add_to(Batch& batch, const Turn& turn, Instant now) {
+  const Duration longest = enter_outcomes(batch, turn);
   for (TimeSpans* spans : {&down_, &failed_, &down_or_failed_}) spans->forget_before(turn.ends);
   for (TimeSpans* spans : {&paused_, &held_}) spans->forget_before(turn.opening(scenario_));
 

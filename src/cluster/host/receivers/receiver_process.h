@@ -68,15 +68,14 @@ class ReceiverProcess {
     return turn.segment < reached() || failed_.touch(turn.begins, turn.ends) ||
            absence_in(turn) != Absence::kPresent;
   }
-  // For such a turn: it failed, or has a present phone that is not done.
-  bool has_missed(const Turn& turn) const;
   // Since the last batch.
   std::uint32_t slowest_resume() const { return slowest_resume_; }
   // How it last ended, if that was by its own fault and it has not been ready since.
   const std::string& failure() const { return failure_; }
 
-  // Enters its phones' outcomes and its own figures. Segments come in order. Returns the longest
-  // decode time.
+  // Its phones', as they stand. Returns the longest decode time.
+  Duration enter_outcomes(Batch& batch, const Turn& turn) const;
+  // The same, with its own figures. It ends the segment, so they come in order.
   Duration add_to(Batch& batch, const Turn& turn, Instant now);
   // After add_to(), for a time in which a pause may have cost phones their segment.
   void doubt_misses_if_paused(Batch& batch, Instant from, Instant to, bool host_paused) const;

@@ -1,0 +1,82 @@
+"""What a host knew when it was killed or asked to end reaches the verdict."""
+
+import signal
+import time
+
+from cases.harness.case import TMP, conclude, need, write
+from cases.harness.cluster import FORTY_PHONES, small_cluster
+from cases.harness.commands import fault, outcomes, summary
+from cases.marks import fault_case
+
+HOSTS = ("host-1", "host-2", "host-3")
+# It takes every packet of segment 2, whose deadline is at 4 s.
+BLACKOUT = '[[event]]\nat_s = 2\nfor_s = 1\ngroup = "*"\nloss = 1\n'
+CUT, HEAL = signal.SIGUSR1, signal.SIGUSR2
+
+
+def scenario(*tables):
+    return write("scenario.toml", "spread_ms = 0\n" + FORTY_PHONES.read_text() + "".join(tables))
+
+
+def conclude_that_the_misses_stand(run):
+    verdict = run.result()
+    found = {kind: count for (at, kind), count in outcomes(TMP / "run").items() if at == 2}
+    conclude(found == {"loss": 40}, f"segment 2 has {found}; {summary(verdict)}")
+
+
+def conclude_that_it_left_no_doubt(run):
+    verdict = run.result()
+    is_clear = not verdict["causes"].get("in_doubt") and not verdict["unreported"]
+    conclude(is_clear and verdict["absences"].get("gone"), summary(verdict))
+
+
+@fault_case("T201")
+def test_a_restart_just_after_a_deadline_keeps_the_misses_of_the_radio():
+    cluster = small_cluster(2, scenario(BLACKOUT, fault(4.2, "restart", "host-1")))
+    conclude_that_the_misses_stand(cluster.start().serving().run("run"))
+
+
+@fault_case("T201b")
+def test_so_does_a_goodbye():
+    cluster = small_cluster(2, scenario(BLACKOUT)).start().serving()
+    run = cluster.run("run").on_air()
+    run.at(4.15)
+    cluster.stop("host-1")
+    conclude_that_the_misses_stand(run)
+
+
+@fault_case("KA1")
+def test_a_host_that_is_asked_to_end_in_a_short_cut_delivers_all():
+    """No supervisor knows of the cut, so it lasts its 1.2 s."""
+    cluster = small_cluster(3, scenario(), supervised=False).start().serving()
+    run = cluster.run("run", "--segments=9").on_air()
+    for at_s, number in (3, CUT), (3.6, signal.SIGTERM), (4.2, HEAL):
+        run.at(at_s)
+        cluster.nodes["host-2"].send_signal(number)
+    conclude_that_it_left_no_doubt(run)
+
+
+@fault_case("T211")
+def test_so_does_a_paused_one():
+    cluster = small_cluster(3, scenario(fault(1, "pause", "host-2", 8))).start().serving()
+    run = cluster.run("run", "--segments=11").on_air()
+    run.at(6)
+    cluster.stop("host-2")
+    conclude_that_it_left_no_doubt(run)
+
+
+@fault_case("T402")
+def test_a_host_that_starts_before_the_back_end_accounts_for_an_earlier_run():
+    cluster = small_cluster(3, scenario()).start().serving()
+    run = cluster.run("run", "--segments=4", "--wait=1").on_air()
+    run.at(2.5)
+    cluster.kill("host-2")
+    need(run.result()["verdict"] == "incomplete", f"the run is {run.verdict}")
+    cluster.run("next", "--segments=1", "--min-hosts=2").result()
+    cluster.stop()
+
+    cluster.start(*HOSTS)
+    time.sleep(3)
+    cluster.start().serving()
+    verdict = cluster.fetch("run", "--wait=20").json
+    conclude(verdict["verdict"] == "kept", summary(verdict))
