@@ -68,6 +68,7 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [Early decoding](early-decoding.md) | When receivers looked at a block that was still on air, before cohorts |
 | [The margin](margin.md) | How much of the deadline a spread may take |
 | [Sizing](run-sizing.md) | How many phones a machine can carry |
+| [Admission](admission.md) | How a cluster's machines are told apart and judged |
 | [The dearest segment](dearest-segments.md) | Which segment sizing times |
 | [Absence](absence.md) | What evidence excuses a phone |
 | [Excuses](excuses.md) | What a pause, a cut or a crash may excuse, and a full disk |

@@ -159,7 +159,7 @@ is enough for their load: a twentieth of the machine for two hosts, and three qu
 
 Cores are those of its CPU affinity and control groups. Free memory is the least of the machine's and of
 what each control group above it has left before it is throttled or killed, in version 1 or 2. The disk needs 390 MB for the store, and
-a byte a slot for each plan. On a cluster, `run` [times each machine](dealing.md#rehearse), and checks neither memory nor disks.
+a byte a slot for each plan. On a cluster, `run` [times each machine](dealing.md#rehearse), and [judges it by the same rules](admission.md).
 
 A small local run is ready 0.7 s after the command, plus planning. It counts down for 1.4 s, and gives its
 verdict 0.2 s after its last packet. On a cluster the countdown to air is at least 2.2 s, so that the feed

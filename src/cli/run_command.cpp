@@ -4,13 +4,16 @@
 
 #include <cerrno>
 #include <csignal>
+#include <utility>
 
 #include "cli/command.h"
 #include "cli/progress_line.h"
 #include "cli/refusal.h"
 #include "cli/scenario_options.h"
 #include "cli/verdict.h"
+#include "cluster/control/deal/dealer.h"
 #include "cluster/control/deal/muster.h"
+#include "cluster/control/deal/space.h"
 #include "cluster/control/registry/running_cluster.h"
 #include "cluster/control/run/kept_runs.h"
 #include "cluster/control/run/rehearsal.h"
@@ -106,29 +109,35 @@ class RunCommand : public Command {
 
     const Sizing sizing = size_for(this_machine(), planner, choice_);
     if (sizing.phones_that_fit < scenario.phones() && !force_) {
-      return run_here(smaller_crowd(scenario, sizing));
+      return run_here(smaller_crowd(scenario, sizing.phones_that_fit, sizing));
     }
     if (!force_) check_disk(scenario, out_);
     find_program("etcd");  // Its absence is told before anything is written.
     allow_links_to(kStores + kCollectors + 2 * (kTowers + sizing.hosts));  // For status and time.
     const LoopbackLayout ports(sizing.hosts);
-    RunDirectory run = begin(settings_for(planner, ports.layout(), sizing.receivers_per_host));
+    RunSettings settings = settings_for(planner, ports.layout(), sizing.receivers_per_host);
+    if (sizing.hosts > 1) settings.sharing.assign(sizing.hosts, sizing.hosts);
+    RunDirectory run = begin(settings);
     RehearsalOptions options = rehearsal_options();
     options.cpu_split = sizing.cpu_split;
     return show(run, [&] { return rehearse_on_this_machine(run, ports.layout(), options); });
   }
 
+  const char* carrier() const { return cluster_ ? "cluster" : "machine"; }
+
+  [[noreturn]] void refuse(const Shortage& refusal) const {
+    throw MachineFailure(fmt::format("this {} cannot carry the run: {}. Use {}, or --force",
+                                     carrier(), refusal.limit, refusal.remedy));
+  }
+
   // It refuses instead, unless the user asked for a crowd that fits.
-  Scenario smaller_crowd(const Scenario& scenario, const Sizing& sizing) const {
-    const char* carrier = cluster_ ? "cluster" : "machine";
+  Scenario smaller_crowd(const Scenario& scenario, std::uint32_t phones_that_fit,
+                         const Shortage& refusal) const {
     // The advice must hold when a neighbour on the same physical core halves the speed.
-    const std::uint32_t phones = round_number(sizing.phones_that_fit * 0.6);
-    if (phones < scenario.groups.size()) {
-      throw MachineFailure(fmt::format("this {} cannot carry the run: {}. Use {}, or --force",
-                                       carrier, sizing.limit, sizing.remedy));
-    }
-    const std::string problem =
-        fmt::format("this {} cannot carry {} phones: {}", carrier, scenario.phones(), sizing.limit);
+    const std::uint32_t phones = round_number(phones_that_fit * 0.6);
+    if (phones < scenario.groups.size()) refuse(refusal);
+    const std::string problem = fmt::format("this {} cannot carry {} phones: {}", carrier(),
+                                            scenario.phones(), refusal.limit);
     if (!fit_)
       throw MachineFailure(fmt::format("{}. Use --phones {}, or --force", problem, phones));
 
@@ -138,12 +147,13 @@ class RunCommand : public Command {
     return load_scenario(request).scenario;
   }
 
-  // Only by starting its receivers does a host learn how many it could restart.
+  // Only by starting its receivers does a host learn what they cost, and how many it could restart.
   ExitStatus run_on_cluster(const Scenario& scenario) {
     std::uint32_t receivers = choice_.receivers_per_host.value_or(kClusterReceiversPerHost);
     while (true) {
       try {
-        return run_on_cluster(scenario, receivers);
+        if (const std::optional<ExitStatus> status = try_on_cluster(scenario, receivers))
+          return *status;
       } catch (const HostCrowded&) {
         if (choice_.receivers_per_host) throw;
         receivers /= 2;
@@ -153,7 +163,8 @@ class RunCommand : public Command {
     }
   }
 
-  ExitStatus run_on_cluster(const Scenario& scenario, std::uint32_t receivers) {
+  // Returns nothing if it has lowered the default `receivers`, which must then be timed anew.
+  std::optional<ExitStatus> try_on_cluster(const Scenario& scenario, std::uint32_t& receivers) {
     const RunningCluster cluster(*cluster_);
     const Layout& layout = cluster.layout();
     RehearsalOptions options = rehearsal_options();
@@ -165,25 +176,33 @@ class RunCommand : public Command {
     if (refuse_small_budget(*planner, scenario_.request(), json_))
       return ExitStatus::kBudgetTooSmall;
 
+    const Costs tower = measure_tower(*planner);
     RunSettings draft = settings_for(*planner, layout, receivers);
-    std::vector<HostMachine> machines =
-        muster_hosts(cluster, draft, dearest_plan(*planner), options);
-    const double tower =
-        std::ranges::any_of(machines, &HostMachine::towers) ? cores_of_a_tower(*planner) : 0;
+    const std::vector<MusteredNode> nodes =
+        muster_nodes(cluster, draft, dearest_plans(*planner), tower, options);
+    const std::size_t stored_plan = largest_stored_plan(*planner);
+    std::vector<ClusterMachine> machines = machines_of(nodes);
     while (true) {
-      const Dealing dealing = deal_phones(draft.scenario, draft.hosts, receivers, machines, tower);
+      if (!choice_.receivers_per_host && !force_) {
+        const std::uint32_t best =
+            best_receivers_per_host(draft.scenario, draft.hosts, receivers, machines);
+        if (std::exchange(receivers, best) != best) {
+          announce(fmt::format("So many receivers would hold each other up. Trying {}.", best));
+          return std::nullopt;
+        }
+      }
+      const Dealing dealing = deal_phones(draft.scenario, draft.hosts, receivers, machines);
       if (dealing.phones_that_fit < draft.scenario.phones() && !force_) {
-        planner.emplace(
-            smaller_crowd(draft.scenario,
-                          {.phones_that_fit = dealing.phones_that_fit,
-                           .limit = dealing.limit,
-                           .remedy = "faster hosts, a smaller spread_ms or a longer deadline_ms"}));
+        planner.emplace(smaller_crowd(draft.scenario, dealing.phones_that_fit, dealing));
         if (refuse_small_budget(*planner, scenario_.request(), json_))
           return ExitStatus::kBudgetTooSmall;
         draft = settings_for(*planner, layout, receivers);
         continue;
       }
-      RunDirectory run = begin(dealt(draft, dealing, receivers));
+      const RunSettings settings = dealt(draft, dealing, receivers);
+      if (const auto refusal = refuse_space(settings, stored_plan, nodes); refusal && !force_)
+        refuse(*refusal);
+      RunDirectory run = begin(settings);
       announce(fmt::format("It is run {:016x} of this cluster.", run.settings().id));
       try {
         return show(run, [&] { return rehearse_on_cluster(run, cluster, options); });

@@ -43,10 +43,19 @@ struct MemoryFiles {
   std::string controller, limit, usage, statistic_prefix;
 };
 
-std::uint64_t memory_free(const Path& root) {
+std::uint64_t inode_of(const Path& path) {
+  struct stat found {};
+  stat(path.c_str(), &found);
+  return found.st_ino;
+}
+
+}  // namespace
+
+MemoryLimits memory_limits(const Path& root) {
   const std::optional<std::uint64_t> kilobytes =
       number_after("MemAvailable:", root / "proc/meminfo");
-  std::uint64_t bytes = kilobytes ? *kilobytes * 1024 : std::numeric_limits<std::uint64_t>::max();
+  MemoryLimits limits{
+      {0, kilobytes ? *kilobytes * 1024 : std::numeric_limits<std::uint64_t>::max()}};
   for (const MemoryFiles& files :
        {MemoryFiles{"", "memory.max", "memory.current", ""},
         // Past this one nothing is killed, but each allocation is put to sleep.
@@ -62,29 +71,33 @@ std::uint64_t memory_free(const Path& root) {
         const auto cached = number_after(files.statistic_prefix + cache, group / "memory.stat");
         used -= std::min(used, cached.value_or(0));
       }
-      bytes = std::min(bytes, limit - std::min(limit, used));
+      limits[inode_of(group / files.limit)] = limit - std::min(limit, used);
     }
   }
-  return bytes;
+  return limits;
 }
 
-}  // namespace
+Machine this_machine(const Path& root) {
+  const MemoryLimits limits = memory_limits(root);
+  return {cores_allowed(root),
+          std::ranges::min_element(limits, {}, &MemoryLimits::value_type::second)->second};
+}
 
-Machine this_machine(const Path& root) { return {cores_allowed(root), memory_free(root)}; }
+std::string machine_name() {
+  utsname system{};
+  uname(&system);
+  return static_cast<const char*>(system.nodename);
+}
 
-// Machines that were cloned from one snapshot have one boot's id, but not one name.
-std::uint64_t machine_id() {
+std::uint64_t cores_id() {
   std::string facts;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> facts;
-  if (utsname system{}; uname(&system) == 0) facts += static_cast<const char*>(system.nodename);
   const std::vector<int> cpus = own_cpus();
   for (const int cpu : cpus) facts.append(" ").append(std::to_string(cpu));
   if (cores_allowed("/") < static_cast<double>(cpus.size())) {
     for (const char* controller : {"", "cpu"}) {
       for (const Path& group : control_groups("/", controller)) {
-        struct stat found {};
-        if (stat(group.c_str(), &found) == 0)
-          facts.append("/").append(std::to_string(found.st_ino));
+        facts.append("/").append(std::to_string(inode_of(group)));
       }
     }
   }

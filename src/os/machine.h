@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
+#include <string>
 
 #include "core/base/files.h"
 
@@ -18,8 +20,16 @@ struct Machine {
 // Knows both versions of control groups. `root` holds the kernel's `proc` and `sys`.
 Machine this_machine(const Path& root = "/");
 
-// Equal for processes that share their cores: on one machine, with the same CPUs and quota.
-std::uint64_t machine_id();
+// The bytes that are free under each limit on this process: the machine's, and its control groups'.
+// On one machine, processes under the same limit have the same key for it.
+using MemoryLimits = std::map<std::uint64_t, std::uint64_t>;
+MemoryLimits memory_limits(const Path& root = "/");
+
+// Equal for processes that share their cores: on one machine, with the same CPUs and quota. But it
+// is equal too on machines that were cloned from one snapshot.
+std::uint64_t cores_id();
+// Differs between such clones, but also between containers on one machine.
+std::string machine_name();
 
 // The bytes that this process may still write to the disk that holds `path`, or would hold it.
 std::uint64_t free_disk_space(const Path& path);

@@ -202,6 +202,7 @@ def test_a_host_that_cannot_get_ready_loses_its_phones(layercast: Program, pool:
     assert pool.equals_simulation("match", "--segments=2")
 
 
+@pytest.mark.needs(cores=4, faults=True)  # To commit such short segments takes over two.
 def test_the_default_receivers_are_no_more_than_can_restart(layercast: Program, pool: Pool) -> None:
     pool.open(hosts=1)
     pool.start("host-1")

@@ -142,14 +142,9 @@ class Host final : public Role {
     }
   }
 
-  // On this machine. A run on one machine has no dealer, but lists its hosts at one address.
   std::uint32_t hosts_here(const RunSettings& settings) const {
-    const Node& self = context_.self;
-    const std::uint32_t listed = std::ranges::count_if(context_.layout.nodes, [&](const Node& one) {
-      return one.role == RoleKind::kHost && !one.address.empty() && one.address == self.address;
-    });
-    const std::uint32_t found = settings.sharing.empty() ? 1 : settings.sharing[self.index];
-    const std::uint32_t hosts = std::max(listed, found);
+    const std::uint32_t hosts =
+        settings.sharing.empty() ? 1 : settings.sharing[context_.self.index];
     if (hosts > 1) spdlog::info("{} hosts take turns on these cores", hosts);
     return hosts;
   }

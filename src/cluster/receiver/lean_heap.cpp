@@ -18,16 +18,6 @@ constexpr std::size_t kBytesPerPhone = std::size_t{560} << 10;
 // A buffer that grows would leave holes in the heap, so from this size on it gets its own pages.
 constexpr int kLargeBlock = 32 << 10;
 
-// About what each phone of a cohort takes, and the scratch that all but a lone phone keep.
-std::size_t first_bytes(const Scenario& scenario, std::uint32_t phones) {
-  constexpr std::size_t kScratchBytes = 128 << 10;
-  constexpr std::size_t kPhoneBytesPerSlot = 48;
-  constexpr std::size_t kMostBytes = 16 << 20;
-  const std::size_t cohort = std::min(kLargestCohort, (phones + 1) / 2);
-  return std::min(kMostBytes,
-                  (phones > 1 ? kScratchBytes : 0) + cohort * scenario.budget * kPhoneBytesPerSlot);
-}
-
 std::size_t bytes_in_use() {
   const struct mallinfo2 heap = mallinfo2();
   return heap.uordblks + heap.hblkhd;
@@ -40,6 +30,15 @@ LeanHeap::LeanHeap(std::uint32_t phones) : allowance_(bytes_in_use() + phones * 
   mallopt(M_TRIM_THRESHOLD, -1);  // Only when asked.
   mallopt(M_TOP_PAD, 0);
   trim();
+}
+
+std::size_t LeanHeap::first_bytes(const Scenario& scenario, std::uint32_t phones) {
+  constexpr std::size_t kScratchBytes = 128 << 10;
+  constexpr std::size_t kPhoneBytesPerSlot = 48;
+  constexpr std::size_t kMostBytes = 16 << 20;
+  const std::size_t cohort = std::min(kLargestCohort, (phones + 1) / 2);
+  return std::min(kMostBytes,
+                  (phones > 1 ? kScratchBytes : 0) + cohort * scenario.budget * kPhoneBytesPerSlot);
 }
 
 void LeanHeap::touch(const Scenario& scenario, std::uint32_t phones) {

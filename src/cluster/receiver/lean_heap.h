@@ -23,6 +23,9 @@ class LeanHeap {
   // Gives back to the kernel all that has been freed.
   static void trim();
 
+  // About what each phone of a cohort takes, and the scratch that all but a lone phone keep.
+  static std::size_t first_bytes(const Scenario& scenario, std::uint32_t phones);
+
  private:
   std::size_t allowance_;
 };

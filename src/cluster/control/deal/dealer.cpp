@@ -41,38 +41,40 @@ Cards cards_in_proportion(std::uint32_t phones, const std::vector<double>& room)
 
 // A rented core is up to twice as fast while its neighbour idles, and a timing cannot tell whether
 // it did. Others with the same processor can: each counts as no faster than the slowest tenth.
-std::vector<HostMachine> without_luck(std::span<const HostMachine> timed) {
+std::vector<ClusterMachine> without_luck(std::span<const ClusterMachine> timed) {
   std::map<std::string, std::vector<PhoneCost>> alike;
-  for (const HostMachine& one : timed) alike[one.speed.processor].push_back(one.speed.phone);
+  for (const ClusterMachine& one : timed)
+    alike[one.speed.processor].push_back(one.speed.costs.phone);
   for (auto& [processor, costs] : alike)
     std::ranges::sort(costs, std::greater(), &PhoneCost::cores);
-  std::vector<HostMachine> machines(timed.begin(), timed.end());
-  for (HostMachine& one : machines) {
+  std::vector<ClusterMachine> machines(timed.begin(), timed.end());
+  for (ClusterMachine& one : machines) {
     const std::vector<PhoneCost>& costs = alike.at(one.speed.processor);
-    one.speed.phone =
-        std::ranges::max(one.speed.phone, costs[costs.size() / 10], {}, &PhoneCost::cores);
+    one.speed.costs.phone =
+        std::ranges::max(one.speed.costs.phone, costs[costs.size() / 10], {}, &PhoneCost::cores);
   }
   return machines;
 }
 
-std::vector<std::uint32_t> sharing_of(std::uint32_t hosts, std::span<const HostMachine> machines) {
+std::vector<std::uint32_t> sharing_of(std::uint32_t hosts,
+                                      std::span<const ClusterMachine> machines) {
   std::vector<std::uint32_t> sharing(hosts, 1);
-  for (const HostMachine& machine : machines) {
+  for (const ClusterMachine& machine : machines) {
     for (const std::uint32_t host : machine.hosts) sharing[host] = machine.hosts.size();
   }
   return sharing;
 }
 
-std::string limit_of(const Scenario& scenario, std::span<const HostMachine> machines, double fit) {
-  if (fit == 0) return "the deadline leaves a phone too little time to decode on any host";
+std::string limit_of(const Scenario& scenario, std::span<const ClusterMachine> machines,
+                     double fit) {
   double cores = 0;
   std::size_t hosts = 0;
-  for (const HostMachine& machine : machines) {
-    cores += machine.speed.cores;
+  for (const ClusterMachine& machine : machines) {
+    cores += machine.hosts.empty() ? 0 : machine.speed.cores;
     hosts += machine.hosts.size();
   }
-  const auto microseconds = [](const HostMachine& machine) {
-    return to_seconds(machine.speed.phone.cpu) * 1e6;
+  const auto microseconds = [](const ClusterMachine& machine) {
+    return to_seconds(machine.speed.costs.phone.cpu) * 1e6;
   };
   return fmt::format(
       "with {:.1f} cores, and up to {:.0f} µs a segment for each phone, its {} would be {:.0f}% "
@@ -81,13 +83,57 @@ std::string limit_of(const Scenario& scenario, std::span<const HostMachine> mach
       std::ceil(100.0 * scenario.phones() / fit));
 }
 
+Node first_node_of(const ClusterMachine& machine) {
+  const auto tower = std::ranges::find(machine.back_end, RoleKind::kTower, &Node::role);
+  if (tower != machine.back_end.end()) return *tower;
+  if (machine.hosts.empty()) return machine.back_end.front();
+  return {.role = RoleKind::kHost, .index = machine.hosts.front()};
+}
+
+// For each machine, all but its phones and receivers.
+std::vector<Tenants> nodes_on(std::span<const ClusterMachine> machines, std::uint32_t hosts,
+                              const std::vector<std::uint32_t>& left_out) {
+  const std::uint32_t taking_part = hosts - left_out.size();
+  const TreePlaces places(hosts, left_out);
+  const std::vector<std::uint32_t> streams = streams_to_allow_for(taking_part);
+  std::vector<Tenants> all;
+  for (const ClusterMachine& machine : machines) {
+    Tenants& nodes = all.emplace_back(count_roles(machine.back_end));
+    nodes.hosts = machine.hosts.size();
+    nodes.streams = nodes.towers * std::min(taking_part, kFanOut);
+    for (const std::uint32_t host : machine.hosts) nodes.streams += streams[places.swapped(host)];
+    // Whoever sends it, each host gets one stream, whose price covers both ends.
+    nodes.streams = std::min(nodes.streams, taking_part);
+  }
+  return all;
+}
+
+struct Room {
+  double for_each_host = 0;
+  std::optional<Shortage> refusal;  // Why there is none.
+};
+
+// On the receivers that so many `seats` on each host would have.
+Room room_on(const ClusterMachine& machine, const Scenario& scenario, Tenants tenants,
+             std::uint32_t seats, std::uint32_t receivers_per_host) {
+  if (machine.hosts.empty() || seats == 0) return {};
+  tenants.phones = std::min<std::uint64_t>(std::uint64_t{tenants.hosts} * seats, scenario.phones());
+  tenants.receivers =
+      std::min<std::uint64_t>(std::uint64_t{tenants.hosts} * receivers_per_host, tenants.phones);
+  const auto& [cores, costs, processor] = machine.speed;
+  if (const std::optional<Shortage> refusal = refuse_receivers(cores, scenario, costs, tenants))
+    return {.refusal = at_machine_of(first_node_of(machine), *refusal)};
+  const double phones = load_on(cores, scenario, costs, tenants).for_phones / costs.phone.cores;
+  return {std::min(phones, 1e9) / tenants.hosts};
+}
+
 }  // namespace
 
 Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t receivers_per_host,
-                    std::span<const HostMachine> timed, double cores_of_a_tower) {
-  const std::vector<HostMachine> machines = without_luck(timed);
+                    std::span<const ClusterMachine> timed) {
+  const std::vector<ClusterMachine> machines = without_luck(timed);
   Cards cards(hosts);
-  for (const HostMachine& machine : machines) {
+  for (const ClusterMachine& machine : machines) {
     for (const std::uint32_t host : machine.hosts) cards[host] = 1;
   }
   Dealing dealing;
@@ -95,26 +141,28 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
     if (cards[host] == 0) dealing.left_out.push_back(host);
   }
   const std::uint32_t taking_part = hosts - dealing.left_out.size();
-  if (machines.size() < taking_part) dealing.sharing = sharing_of(hosts, machines);
-
-  const TreePlaces places(hosts, dealing.left_out);
-  const std::vector<std::uint32_t> streams = streams_to_allow_for(taking_part);
-  std::vector<double> room(hosts);
-  double least_room = HUGE_VAL;
-  for (const HostMachine& machine : machines) {
-    const std::uint32_t sharing = machine.hosts.size();
-    HostLoad load{.hosts = sharing,
-                  .receivers = sharing * receivers_per_host,
-                  .streams = machine.towers * std::min(taking_part, kFanOut),
-                  .towers_cores = machine.towers * cores_of_a_tower,
-                  .back_end_nodes = machine.back_end_nodes};
-    for (const std::uint32_t host : machine.hosts) load.streams += streams[places.swapped(host)];
-    const double each = phones_that_fit(scenario, machine.speed, load) / sharing;
-    for (const std::uint32_t host : machine.hosts) room[host] = each;
-    least_room = std::min(least_room, each);
-  }
+  if (Cards sharing = sharing_of(hosts, machines); sharing != Cards(hosts, 1))
+    dealing.sharing = std::move(sharing);
 
   const std::uint32_t phones = scenario.phones();
+  const std::vector<Tenants> nodes = nodes_on(machines, hosts, dealing.left_out);
+  std::optional<Shortage> refusal;
+  const auto room_with = [&](std::size_t machine, std::uint32_t seats) {
+    const Room room =
+        room_on(machines[machine], scenario, nodes[machine], seats, receivers_per_host);
+    if (room.refusal) refusal = room.refusal;
+    return room.for_each_host;
+  };
+  std::vector<double> room(hosts);
+  double least_room = HUGE_VAL;
+  for (std::size_t machine = 0; machine < machines.size(); ++machine) {
+    const double each = room_with(machine, divide_up(phones, taking_part));
+    for (const std::uint32_t host : machines[machine].hosts) {
+      room[host] = each;
+      least_room = std::min(least_room, each);
+    }
+  }
+
   double fit = std::min(std::reduce(room.begin(), room.end()), 1e9);
   if (fit > 0 && phones > kEvenlyDealtShare * least_room * taking_part) {
     cards = cards_in_proportion(phones, room);
@@ -122,21 +170,53 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
   if (cards != Cards(hosts, 1)) dealing.deal = std::make_shared<const Deal>(std::move(cards));
 
   const PhoneAssignment assignment{phones, hosts, receivers_per_host, dealing.deal};
-  for (std::uint32_t host = 0; host < hosts; ++host) {
-    const std::uint32_t seats = assignment.seats(host);
-    if (seats > room[host]) fit = std::min(fit, room[host] * phones / seats);
+  for (std::size_t index = 0; index < machines.size(); ++index) {
+    const ClusterMachine& machine = machines[index];
+    std::uint32_t seats = 0;
+    for (const std::uint32_t host : machine.hosts) seats = std::max(seats, assignment.seats(host));
+    if (const double each = room_with(index, seats); seats > each)
+      fit = std::min(fit, each * phones / seats);
+
+    // Other hosts can take a weak host's phones, but nobody can take the back end's work.
+    if (machine.back_end.empty()) continue;
+    if (const auto own =
+            refuse_nodes(machine.speed.cores, scenario, machine.speed.costs, nodes[index])) {
+      refusal = at_machine_of(first_node_of(machine), *own);
+      fit = 0;
+      break;
+    }
   }
   dealing.phones_that_fit = fit;
-  dealing.limit = limit_of(scenario, machines, fit);
+  static_cast<Shortage&>(dealing) =
+      fit == 0 && refusal ? *refusal
+                          : Shortage{limit_of(scenario, machines, fit), "more or faster hosts"};
   return dealing;
 }
 
-void leave_out(std::span<const std::uint32_t> hosts, std::vector<HostMachine>& machines) {
-  for (HostMachine& machine : machines) {
+std::uint32_t best_receivers_per_host(const Scenario& scenario, std::uint32_t hosts,
+                                      std::uint32_t most, std::span<const ClusterMachine> timed) {
+  constexpr double kClearGain = 1.1;  // More than two timings differ.
+  const auto fit = [&](std::uint32_t receivers) {
+    return deal_phones(scenario, hosts, receivers, timed).phones_that_fit;
+  };
+  double to_beat = fit(most);
+  if (to_beat >= scenario.phones()) return most;
+  to_beat *= kClearGain;
+  std::uint32_t best = most;
+  for (std::uint32_t receivers = 1; receivers < most; ++receivers) {
+    if (const double phones = fit(receivers); phones > to_beat) {
+      to_beat = phones;
+      best = receivers;
+    }
+  }
+  return best;
+}
+
+void leave_out(std::span<const std::uint32_t> hosts, std::vector<ClusterMachine>& machines) {
+  for (ClusterMachine& machine : machines) {
     std::erase_if(machine.hosts,
                   [&](std::uint32_t host) { return std::ranges::binary_search(hosts, host); });
   }
-  std::erase_if(machines, [](const HostMachine& machine) { return machine.hosts.empty(); });
 }
 
 }  // namespace layercast::inline control

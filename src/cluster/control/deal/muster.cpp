@@ -13,24 +13,37 @@
 namespace layercast::inline control {
 namespace {
 
+// Equal for nodes that surely share their cores.
+using MachineKey = std::pair<std::uint64_t, std::string>;
+
+MachineKey key_of(const NodeState& state) {
+  if (!state.resources) return {};
+  return {state.resources->cores_id, state.resources->machine_name};
+}
+
 class Muster {
  public:
-  Muster(const ClusterDirectory& cluster, const RunSettings& draft, const Plan& dearest,
-         const RehearsalOptions& options)
+  Muster(const ClusterDirectory& cluster, const RunSettings& draft, const DearestPlans& dearest,
+         const Costs& tower_here, const RehearsalOptions& options)
       : draft_(draft),
         settings_(compress(serialize(draft))),
-        plan_(serialize(dearest)),
+        timing_{serialize(dearest.for_the_crowd), serialize(dearest.for_a_phone)},
+        tower_here_(tower_here),
         options_(options),
         network_(loop_, cluster.keys_of(kOperator)),
         supervisors_(network_, cluster.layout()),
         monitor_(network_, cluster.layout()) {}
 
-  std::vector<HostMachine> call() {
+  std::vector<MusteredNode> call() {
     try {
       try_hosts();
       await_hosts(
           "Nodes timed", [this] { return time_machines(); }, options_.patience + kWaitForSpares);
-      return machines();
+      const States states = time_machines();
+      refuse_crowded(states);
+      poll_until(
+          loop_, stop_, [this] { return time_towers(); }, BootClock::now() + options_.patience);
+      return mustered(states);
     } catch (const MachineFailure&) {
       if (const NodeState* tower = tower_on_air(monitor_.nodes())) {
         options_.announce(fmt::format("Run {:016x} stays on air.", tower->status.run));
@@ -56,7 +69,11 @@ class Muster {
     monitor_.order_trial({++draft_.id, settings_, options_.force});
     await_hosts(
         "Nodes that could start", [this] { return prospects(); }, options_.patience);
-    const std::string crowded = crowded_host(prospects(), draft_);
+    refuse_crowded(prospects());
+  }
+
+  void refuse_crowded(const States& states) const {
+    const std::string crowded = crowded_host(states, draft_);
     if (!crowded.empty() && !options_.force) throw HostCrowded(crowded);
   }
 
@@ -99,62 +116,76 @@ class Muster {
   // its machine is timed.
   States time_machines() {
     States states = prospects();
-    std::map<std::uint64_t, std::vector<std::size_t>> untimed;
+    std::map<MachineKey, std::vector<std::size_t>> untimed;
+    std::map<std::uint64_t, std::set<std::string>> names;
     for (std::size_t node = 0; node < states.size(); ++node) {
       NodeState& state = states[node];
       if (!has_passed(state)) asked_.erase(node);
       if (!has_passed(state) || supervisors_.is_struck(state.node)) continue;
-      if (state.trial.speed) speeds_.emplace(state.machine, *state.trial.speed);
-      state.status.ready = speeds_.contains(state.machine);
-      if (!state.status.ready) untimed[state.machine].push_back(node);
+      const MachineKey machine = key_of(state);
+      names[machine.first].insert(machine.second);
+      if (state.trial.speed) speeds_.emplace(machine, *state.trial.speed);
+      state.status.ready = speeds_.contains(machine);
+      if (!state.status.ready) {
+        untimed[machine].push_back(node);
+      } else if (state.resources) {
+        state.status.most_receivers = most_to_restart(speeds_.at(machine).costs.receiver.start,
+                                                      draft_.scenario, state.resources->cores);
+      }
     }
     for (const auto& [machine, nodes] : untimed) {
       if (!asked_.insert(nodes.front()).second) continue;
       const std::uint32_t hosts = nodes.size();
-      const TimingOrder timing{plan_, hosts * draft_.assignment().most_seats(),
-                               hosts * draft_.receivers_per_host, is_beside_a_run()};
-      monitor_.order_once(nodes.front(),
-                          {.run = draft_.id, .settings = settings_, .timing = timing});
+      TimingOrder timing = timing_;
+      timing.share = {hosts * draft_.assignment().most_seats(), hosts * draft_.receivers_per_host,
+                      names.at(machine.first).size() > 1};
+      timing.beside_a_run = is_beside_a_run();
+      order(nodes.front(), timing);
     }
     return states;
   }
 
-  std::vector<HostMachine> machines() {
-    std::map<std::uint64_t, HostMachine> timed;
-    std::vector<std::uint32_t> struck;
-    for (const NodeState& state : time_machines()) {
-      if (state.node.role != RoleKind::kHost) {
-        ++timed[state.machine].back_end_nodes;
-        timed[state.machine].towers += state.node.role == RoleKind::kTower ? 1 : 0;
-      } else if (has_passed(state)) {
-        (supervisors_.is_struck(state.node) ? struck : timed[state.machine].hosts)
-            .push_back(state.node.index);
-      }
+  // After the hosts, whose cores they may share. Returns whether none is awaited.
+  bool time_towers() {
+    bool is_done = true;
+    for (std::size_t node = 0; node < monitor_.nodes().size(); ++node) {
+      const NodeState& state = monitor_.nodes()[node];
+      if (state.node.role != RoleKind::kTower || key_of(state) == here_) continue;
+      const bool has_tried = state.trial.run == draft_.id && state.trial.obstacle.empty();
+      if (!state.reachable || !has_tried || state.trial.speed) continue;
+      if (asked_.insert(node).second) order(node, {});
+      is_done = false;
     }
-    std::vector<HostMachine> found;
-    for (auto& [id, machine] : timed) {
-      if (machine.hosts.empty()) continue;
-      machine.speed = speeds_.at(id);
-      found.push_back(std::move(machine));
-    }
-    const MachineSpeed slowest = slowest_host_in(found);
-    for (const std::uint32_t host : struck) found.push_back({slowest, {host}});
-    return found;
+    return is_done;
   }
 
-  // It stands for a host that an earlier run's fault still keeps from being timed.
-  static MachineSpeed slowest_host_in(std::span<const HostMachine> machines) {
-    MachineSpeed slowest{.cores = 1};
-    for (const HostMachine& machine : machines) {
-      const MachineSpeed own{machine.speed.cores / machine.hosts.size(), machine.speed.phone};
-      if (own.phone.cores * slowest.cores > slowest.phone.cores * own.cores) slowest = own;
-    }
-    return slowest;
+  void order(std::size_t node, const TimingOrder& timing) {
+    monitor_.order_once(node, {.run = draft_.id, .settings = settings_, .timing = timing});
   }
 
+  std::vector<MusteredNode> mustered(const States& timed) const {
+    std::vector<MusteredNode> nodes;
+    for (const NodeState& host : timed) {
+      if (!has_passed(host)) continue;
+      nodes.push_back(
+          {host.node, host.resources, host.resources ? speeds_.at(key_of(host)) : MachineSpeed()});
+    }
+    for (const NodeState& state : monitor_.nodes()) {
+      if (state.node.role == RoleKind::kHost || !state.resources) continue;
+      MachineSpeed speed;
+      if (state.node.role == RoleKind::kTower)
+        speed.costs = state.trial.run == draft_.id && state.trial.speed ? state.trial.speed->costs
+                                                                        : tower_here_;
+      nodes.push_back({state.node, state.resources, speed});
+    }
+    return nodes;
+  }
+
+  const MachineKey here_{cores_id(), machine_name()};
   RunSettings draft_;
   const std::string settings_;
-  const std::string plan_;
+  const TimingOrder timing_;
+  const Costs tower_here_;
   const RehearsalOptions& options_;
   Loop loop_;
   const StopRequest stop_{loop_};
@@ -163,14 +194,15 @@ class Muster {
   StatusMonitor monitor_;
   std::vector<std::uint32_t> given_up_;  // Nobody waits for these hosts again.
   std::set<std::size_t> asked_;          // The nodes that have an order to time their machines.
-  std::map<std::uint64_t, MachineSpeed> speeds_;
+  std::map<MachineKey, MachineSpeed> speeds_;
 };
 
 }  // namespace
 
-std::vector<HostMachine> muster_hosts(const ClusterDirectory& cluster, const RunSettings& draft,
-                                      const Plan& dearest, const RehearsalOptions& options) {
-  return Muster(cluster, draft, dearest, options).call();
+std::vector<MusteredNode> muster_nodes(const ClusterDirectory& cluster, const RunSettings& draft,
+                                       const DearestPlans& dearest, const Costs& tower_here,
+                                       const RehearsalOptions& options) {
+  return Muster(cluster, draft, dearest, tower_here, options).call();
 }
 
 }  // namespace layercast::inline control

@@ -123,16 +123,15 @@ std::size_t largest_stored_plan(const Planner& planner) {
 }
 
 Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_t receivers) {
-  // Planning is timed first, while the planner remembers no segment.
-  const Duration planning = measure_planning_cost(planner);
+  const Costs tower = measure_tower(planner);
   const Dearest dearest = measure_phone_cost(machine, planner);
   const Scenario& scenario = planner.scenario();
   const EncodedSegment encoded = encode(planner, dearest.segment);
   const EncodedSegment for_a_phone = encode(planner, dearest.for_a_phone);
   return {.phone = dearest.phone,
-          .planning = planning,
+          .planning = tower.planning,
           .stored_plan = largest_stored_plan(planner),
-          .encoding = measure_encoding_cost(planner),
+          .encoding = tower.encoding,
           .receiver = time_receivers(scenario, encoded, receivers, dearest.phone.cpu),
           .dearest_phone = time_dearest_phone(scenario, for_a_phone, Scratch::kAmple),
           .dearest_lone_phone = leaves_a_phone_alone(scenario.phones(), receivers)
@@ -140,17 +139,17 @@ Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_
                                     : Duration()};
 }
 
-Plan dearest_plan(const Planner& planner) {
-  const Scenario& scenario = planner.scenario();
+DearestPlans dearest_plans(const Planner& planner) {
+  const auto plan = [&](std::uint32_t segment) {
+    return planner.plan(1, segment, read_layers(planner.scenario(), segment));
+  };
   const Machine never_busy{std::numeric_limits<std::uint32_t>::max()};
-  const std::uint32_t segment = measure_phone_cost(never_busy, planner).segment;
-  return planner.plan(1, segment, read_layers(scenario, segment));
+  const Dearest dearest = measure_phone_cost(never_busy, planner);
+  return {plan(dearest.segment), plan(dearest.for_a_phone)};
 }
 
-double cores_of_a_tower(const Planner& planner) {
-  const Duration planning = measure_planning_cost(planner);
-  return to_seconds(planning + measure_encoding_cost(planner)) /
-         to_seconds(planner.scenario().times().frame_length());
+Costs measure_tower(const Planner& planner) {
+  return {.planning = measure_planning_cost(planner), .encoding = measure_encoding_cost(planner)};
 }
 
 }  // namespace layercast::inline control

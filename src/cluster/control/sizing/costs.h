@@ -30,11 +30,16 @@ struct Costs {
 // some are really started.
 Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_t receivers);
 
-// That of the segment in which phones cost most here.
-Plan dearest_plan(const Planner& planner);
+struct DearestPlans {
+  Plan for_the_crowd;
+  Plan for_a_phone;
+};
 
-// What one needs here to plan and encode.
-double cores_of_a_tower(const Planner& planner);
+// Those of the segments in which phones cost most here.
+DearestPlans dearest_plans(const Planner& planner);
+
+// Only planning and encoding. Call it first, while the planner remembers no segment.
+Costs measure_tower(const Planner& planner);
 
 // The most bytes that the plan of the fullest segment, or of a few others, takes in the store.
 std::size_t largest_stored_plan(const Planner& planner);

@@ -49,36 +49,48 @@ double cores_got(double cores) {
   return std::min(cores, to_seconds(process_cpu_time() - before) / to_seconds(kSpin));
 }
 
+// A lone thread has a whole physical core, and would look up to twice as fast.
+PhoneCost time_on_all_cores(const Scenario& scenario, const EncodedSegment& segment,
+                            const PhoneCost& pilot, double cores) {
+  TrialSize size;
+  size.phones = std::clamp<std::int64_t>(kTrialLength / std::max(pilot.cpu, Duration(1)),
+                                         kPilotPhones, kMostPhones);
+  size.threads = std::ceil(cores);
+  PhoneCost dearest;
+  for (int trial = 0; trial < kTrials; ++trial)
+    dearest =
+        std::ranges::max(dearest, time_segment(scenario, segment, size), {}, &PhoneCost::cores);
+  return dearest;
+}
+
 }  // namespace
 
-MachineSpeed measure_speed(const Scenario& scenario, Plan plan, std::uint32_t phones,
-                           std::uint32_t receivers, std::optional<double> known_cores) {
+MachineSpeed measure_speed(const Scenario& scenario, DearestPlans plans, const EvenShare& share,
+                           std::optional<double> known_cores) {
   const auto measure = [&] {
     if (const sched_param none{}; known_cores) sched_setscheduler(0, SCHED_IDLE, &none);
     const double cores = this_machine().cores;
-    const EncodedSegment segment = with_made_up_video(std::move(plan));
-    TrialSize size{kPilotPhones};
-    time_segment(scenario, segment, size);  // It warms the caches.
-    const Scratch scratch =
-        leaves_a_phone_alone(phones, receivers) ? Scratch::kLean : Scratch::kAmple;
-    MachineSpeed speed{known_cores.value_or(cores), time_segment(scenario, segment, size),
-                       time_dearest_phone(scenario, segment, scratch),
-                       fmt::format("{} {}", processor_model(), kernel_name())};
-    if (phones * speed.phone.cores < kTriflingShare * std::min<double>(cores, receivers)) {
-      return speed;
-    }
+    std::optional<double> got = known_cores;
+    if (!got && share.may_share_cores) got = cores_got(cores);  // At once, as the others do.
 
-    if (!known_cores) speed.cores = cores_got(cores);
-    size.phones = std::clamp<std::int64_t>(kTrialLength / std::max(speed.phone.cpu, Duration(1)),
-                                           kPilotPhones, kMostPhones);
-    // A lone thread has a whole physical core, and would look up to twice as fast.
-    size.threads = std::ceil(cores);
-    speed.phone = {};
-    for (int trial = 0; trial < kTrials; ++trial) {
-      speed.phone = std::ranges::max(speed.phone, time_segment(scenario, segment, size), {},
-                                     &PhoneCost::cores);
+    const std::uint32_t receivers = std::max(share.receivers, 1U);
+    const EncodedSegment segment = with_made_up_video(std::move(plans.for_the_crowd));
+    time_segment(scenario, segment, {kPilotPhones});  // It warms the caches.
+    Costs costs{.phone = time_segment(scenario, segment, {kPilotPhones})};
+    if (share.phones * costs.phone.cores >= kTriflingShare * std::min<double>(cores, receivers)) {
+      if (!got) got = cores_got(cores);
+      costs.phone = time_on_all_cores(scenario, segment, costs.phone, cores);
     }
-    return speed;
+    costs.receiver = time_receivers(scenario, segment, receivers, costs.phone.cpu);
+
+    std::optional<EncodedSegment> other;
+    if (plans.for_a_phone.segment != segment.air().segment)
+      other = with_made_up_video(std::move(plans.for_a_phone));
+    const EncodedSegment& for_a_phone = other ? *other : segment;
+    costs.dearest_phone = time_dearest_phone(scenario, for_a_phone, Scratch::kAmple);
+    costs.dearest_lone_phone = time_dearest_phone(scenario, for_a_phone, Scratch::kLean);
+    return MachineSpeed{got.value_or(cores), costs,
+                        fmt::format("{} {}", processor_model(), kernel_name())};
   };
   // A thread that has given up its priority cannot take it back.
   return std::async(std::launch::async, measure).get();

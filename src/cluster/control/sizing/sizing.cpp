@@ -6,19 +6,13 @@
 #include <charconv>
 #include <cmath>
 
-#include "cluster/control/sizing/room.h"
-#include "cluster/feed/protocol/feed_schedule.h"
 #include "cluster/layout/layout.h"
-#include "cluster/receiver/timetable.h"
 #include "core/base/error.h"
-#include "core/coding/air.h"
 
 namespace layercast::inline control {
 namespace {
 
 constexpr std::uint32_t kUsualHosts = 2;
-// The share of a core's time that phones may fill. The rest is slack.
-constexpr double kUsableShare = 0.8;
 // Advice leaves a margin, so that it still holds when the costs are measured again.
 constexpr double kAdvisedShare = 0.75;
 // Receivers are added, up to one for each core, until each works this share of its time at most.
@@ -32,27 +26,9 @@ constexpr double kBackEndProcesses = 2 * kStores + kTowers + kCollectors + 1;
 // Of a host at nice 5, or of its receivers on a core, beside a process at nice 0: see sched(7).
 constexpr double kHostWeight = 1.0 / 3;
 
-// Hundreds that wake together are not dealt evenly to the cores: see journal/run-sizing.md.
-constexpr double kUnevenWakes = 1.25;
-
-// What the processes cost beside the phones, on a busy machine: see journal/run-sizing.md.
-constexpr double kFixedCores = 0.3;
-// Each segment takes commits, reports and their syncs. Short ones share those, so that cost levels
-// off. It is half of the most at this length.
-constexpr double kMostCoresForSegments = 2.5;
-constexpr double kMostHostCoresForSegments = 0.28;
-constexpr double kHalfCostSegmentMs = 25;
-constexpr double kHostCores = 0.03;        // With its parents' and the collectors' work for it.
-constexpr double kUrgentHostCores = 0.01;  // The rest of that can wait while a node starts.
-constexpr double kHostSecondsPerByte = 6e-9;
+constexpr double kUrgentHostCores = 0.01;  // A host's other work can wait while a node starts.
 constexpr double kFixedBytes = 300e6;
-constexpr double kHostBytes = 10e6;
-constexpr double kSegmentsHeldByHost = 16;
-constexpr double kReceiverBytes = 0.6e6;
 constexpr double kStoreDiskBytes = 130e6;  // etcd reserves two files for its log.
-
-// etcd keeps 5,500 entries of its log in memory, and Go a quarter more as garbage.
-constexpr double kPlansHeldByStore = 7000;
 
 // The smallest commit took about 3 ms with the store on its machine. No shorter segment was tried.
 constexpr std::uint32_t kQuickestCommitMs = 2;
@@ -88,21 +64,11 @@ std::uint32_t default_hosts(const Scenario& scenario) {
   return hosts;
 }
 
-// Each takes about a byte a slot.
-double plans_held_by_tower(const Scenario& scenario) {
-  return std::min(scenario.segments, scenario.plan_ahead + 1);
-}
-
 // For phones that need this many cores.
 std::uint32_t default_receivers_per_host(const Machine& machine, double cores,
                                          std::uint32_t hosts) {
   const double open = machine.cores - std::floor(machine.cores / kCoresWithOneFree);
   return std::max(1.0, std::ceil(std::min(open, cores / kComfortableShare) / hosts));
-}
-
-// What so many receivers need beside their phones.
-double cores_to_wake(const Scenario& scenario, double receivers, Duration block) {
-  return kUnevenWakes * receivers * to_seconds(block) / to_seconds(scenario.times().frame_length());
 }
 
 // Names fewer than were chosen, well under the `most` that can restart, which need no more than so
@@ -131,32 +97,22 @@ std::uint32_t most_receivers(const Machine& machine, const Scenario& scenario,
                      default_receivers_per_host(machine, machine.cores, hosts));
 }
 
-double share_of_most_for_segments(const Scenario& scenario) {
-  return 1 / (1 + scenario.segment_ms / kHalfCostSegmentMs);
-}
-
-double cores_for_a_stream(const Scenario& scenario) {
-  return kHostSecondsPerByte * scenario.budget * slot_stride(scenario.packet_bytes) /
-         to_seconds(scenario.times().frame_length());
-}
-
-// What so many hosts, with so many streams of the feed, need beside their phones.
-double cores_for_hosts(const Scenario& scenario, std::uint32_t hosts, std::uint32_t streams) {
-  const double each = kHostCores + kMostHostCoresForSegments * share_of_most_for_segments(scenario);
-  return hosts * each + streams * cores_for_a_stream(scenario);
+CpuSplit split_for(const Machine& machine, const Scenario& scenario, const Costs& costs,
+                   std::uint32_t hosts, const Load& load, double phones_cores) {
+  const double urgent = hosts * (kUrgentHostCores + cores_for_a_stream(scenario)) +
+                        (phones_cores + load.waking) / kUsableShare;
+  // Only a forced run has a back end that needs the whole machine.
+  if (urgent <= cores_held_by_weight(machine, hosts) || load.back_end >= machine.cores) return {};
+  // Each side gets half of what is spare.
+  const double cpus = std::max(
+      {std::ceil(load.back_end), cores_for_restarts(machine), (machine.cores - urgent) / 2});
+  const Duration tower = costs.planning + costs.encoding;
+  return {.back_end = static_cast<std::uint32_t>(cpus),
+          .is_set_aside = restarts_back_end(scenario),
+          .holds_towers = tower < cpus / kBackEndProcesses * scenario.times().frame_length()};
 }
 
 }  // namespace
-
-double phones_that_fit(const Scenario& scenario, const MachineSpeed& speed, const HostLoad& load) {
-  // The nodes are there whatever the crowd, and their figures are those of a busy machine.
-  constexpr double kLeastShareLeft = 0.25;
-  if (speed.dearest_phone >= kUsableShare * scenario.times().margin()) return 0;
-  const double overhead = cores_for_hosts(scenario, load.hosts, load.streams) + load.towers_cores +
-                          kFixedCores * load.back_end_nodes / (kStores + kTowers + kCollectors);
-  const double left = std::max(speed.cores - overhead, kLeastShareLeft * speed.cores);
-  return std::min(kUsableShare * std::min<double>(left, load.receivers) / speed.phone.cores, 1e9);
-}
 
 Sizing size_for(const Machine& machine, const Planner& planner, const ProcessChoice& choice) {
   const Scenario& scenario = planner.scenario();
@@ -170,7 +126,8 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
   const double per_phone = to_seconds(costs.phone.cpu) / segment_s;
   const double needed = scenario.phones() * per_phone;
 
-  Sizing sizing{.hosts = choice.hosts.value_or(default_hosts(scenario))};
+  Sizing sizing;
+  sizing.hosts = choice.hosts.value_or(default_hosts(scenario));
   const double for_restarts = restarts_back_end(scenario) ? cores_for_restarts(machine) : 0;
   const Machine for_hosts{machine.cores - for_restarts};
   const std::uint32_t most = most_to_restart(costs.receiver.start, scenario, for_hosts.cores);
@@ -180,116 +137,28 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
   // None starts without a phone.
   const double receivers =
       std::min<double>(1.0 * sizing.hosts * sizing.receivers_per_host, scenario.phones());
-  const double segment_bytes =
-      static_cast<double>(scenario.budget) * slot_stride(scenario.packet_bytes);
-  // A host holds the feed's lead twice: to relay it, and to release it.
-  const double segments_ahead =
-      2 * to_seconds(FeedSchedule(scenario).ahead()) / to_seconds(scenario.times().frame_length());
-  const double memory =
-      kFixedBytes + receivers * kReceiverBytes +
-      kStores * std::min(kPlansHeldByStore, 1.0 * kTowers * scenario.segments) * costs.stored_plan +
-      kTowers * plans_held_by_tower(scenario) * scenario.budget +
-      sizing.hosts * (kHostBytes + (kSegmentsHeldByHost + segments_ahead) * segment_bytes);
-  if (memory > static_cast<double>(machine.free_memory)) {
-    sizing.limit =
-        fmt::format("the processes need about {:.1f} GB of memory, and {:.1f} GB is free",
-                    memory / 1e9, static_cast<double>(machine.free_memory) / 1e9);
-    sizing.remedy = "fewer hosts and receivers, or a smaller plan_ahead";
-    return sizing;
-  }
+  const Tenants all{.stores = kStores,
+                    .towers = kTowers,
+                    .collectors = kCollectors,
+                    .hosts = sizing.hosts,
+                    .streams = sizing.hosts,
+                    .receivers = static_cast<std::uint32_t>(receivers),
+                    .phones = scenario.phones(),
+                    .cores_for_restarts = for_restarts};
+  const Load load = load_on(machine.cores, scenario, costs, all);
+  sizing.cpu_split = split_for(machine, scenario, costs, sizing.hosts, load, needed);
 
-  const double planning = to_seconds(costs.planning) / segment_s;
-  if (const double spare = std::min(1.0, machine.cores / kTowers); planning > spare) {
-    sizing.limit = fmt::format("each tower needs {:.2f} cores to plan in time, and can use {:.2f}",
-                               planning, spare);
-    sizing.remedy = "longer segments, fewer groups or a larger plan_ahead";
-    return sizing;
-  }
-
-  const double encoding = to_seconds(costs.encoding) / segment_s;
-  if (const double spare = kUsableShare * std::min(1.0, machine.cores / kTowers - planning);
-      encoding > spare) {
-    sizing.limit = fmt::format(
-        "each tower needs {:.2f} cores to encode in time, and can use {:.2f}", encoding, spare);
-    sizing.remedy = "the planner's own codes, a smaller budget or smaller layers";
-    return sizing;
-  }
-
-  const double margin_s = to_seconds(scenario.times().margin());
-  const std::string wider_margin =
-      scenario.spread().ms > 0 ? "a smaller spread_ms" : "a longer deadline_ms";
-  const bool is_lone = leaves_a_phone_alone(scenario.phones(), receivers);
-  const double dearest_s =
-      to_seconds(std::max(costs.dearest_phone, is_lone ? costs.dearest_lone_phone : Duration()));
-  if (dearest_s >= kUsableShare * margin_s) {
-    sizing.limit =
-        fmt::format("one phone takes up to {:.1f} ms here, and the deadline leaves it {:.0f} ms",
-                    dearest_s * 1000, margin_s * 1000);
-    sizing.remedy = "smaller layers or " + wider_margin;
-    if (to_seconds(costs.dearest_phone) < kUsableShare * margin_s)
-      sizing.remedy = "more phones to a receiver, " + sizing.remedy;
-    return sizing;
-  }
-
-  const double on_a_core =
-      std::ceil(receivers / waves_for(scenario, receivers, for_hosts.cores) / for_hosts.cores);
-  if (on_a_core * dearest_s >= kUsableShare * margin_s) {
-    sizing.limit = fmt::format(
-        "{:.0f} phones of up to {:.1f} ms would share a core, and the deadline leaves them {:.0f} "
-        "ms",
-        on_a_core, dearest_s * 1000, margin_s * 1000);
-    sizing.remedy += " or " + wider_margin;
-    return sizing;
-  }
-
-  const double of_the_most = share_of_most_for_segments(scenario);
-  const double to_commit = kMostCoresForSegments * of_the_most;
-  const double to_report = sizing.hosts * kMostHostCoresForSegments * of_the_most;
-  if (to_commit > kFixedCores && to_commit + to_report >= for_hosts.cores) {
-    sizing.limit = fmt::format(
-        "to commit and report segments of {} ms, the nodes need {:.2f} cores, and have {:.2f}",
-        scenario.segment_ms, to_commit + to_report, for_hosts.cores);
-    sizing.remedy = "longer segments";
-    return sizing;
-  }
-
-  const double back_end = std::max(kFixedCores, to_commit) + kTowers * (planning + encoding);
-  const double for_bytes = cores_for_a_stream(scenario);
-  const double hosts = cores_for_hosts(scenario, sizing.hosts, sizing.hosts);
-  // The store, which is half of the fixed cost, has the cores for restarts.
-  const double overhead = back_end - std::min(kFixedCores / 2, for_restarts) + hosts;
-  const double usable = kUsableShare * std::max(0.0, for_hosts.cores - overhead);
-  const double waking = cores_to_wake(scenario, receivers, costs.receiver.block);
-  if (const double load =
-          sizing.hosts * (kUrgentHostCores + for_bytes) + (needed + waking) / kUsableShare;
-      load > cores_held_by_weight(machine, sizing.hosts)) {
-    // Each side gets half of what is spare.
-    const double cpus =
-        std::max({std::ceil(back_end), cores_for_restarts(machine), (machine.cores - load) / 2});
-    sizing.cpu_split = {.back_end = static_cast<std::uint32_t>(cpus),
-                        .is_set_aside = restarts_back_end(scenario),
-                        .holds_towers = planning + encoding < cpus / kBackEndProcesses};
-  }
-  if (overhead >= for_hosts.cores) {
-    sizing.limit = fmt::format("{} hosts and the other nodes need {:.2f} cores, and have {:.2f}",
-                               sizing.hosts, overhead, for_hosts.cores);
-    return sizing;
-  }
-  // Hosts outrank the receivers, so a cohort may lose to them all their work of one beat.
-  if (const double beat_s = to_seconds(kBeat) * hosts / for_hosts.cores;
-      beat_s > kUsableShare * margin_s) {
-    sizing.limit = fmt::format(
-        "{} hosts may take every core for {:.1f} ms, and the deadline leaves a phone {:.0f} ms",
-        sizing.hosts, beat_s * 1000, margin_s * 1000);
-    sizing.remedy = "fewer hosts or " + wider_margin;
-    return sizing;
-  }
-  const std::string hint = hint_at_fewer_receivers(scenario, sizing, most, costs.receiver.block,
-                                                   kAdvisedShare * usable - needed);
-  if (waking >= usable) {
-    sizing.limit = fmt::format(
-        "{:.0f} receivers need {:.2f} cores just to wake for each block, and have {:.2f}{}",
-        receivers, waking, usable, hint);
+  const std::string hint =
+      needed + load.waking > load.usable
+          ? hint_at_fewer_receivers(scenario, sizing, most, costs.receiver.block,
+                                    kAdvisedShare * load.usable - needed)
+          : "";
+  std::optional<Shortage> refusal = refuse_memory(
+      kFixedBytes + memory_for(scenario, costs.stored_plan, all), machine.free_memory);
+  if (!refusal) refusal = refuse_receivers(machine.cores, scenario, costs, all);
+  if (refusal) {
+    sizing.limit = refusal->limit + (refusal->is_for_waking ? hint : "");
+    sizing.remedy = refusal->remedy;
     return sizing;
   }
 
@@ -300,16 +169,15 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
     return sizing;
   }
 
-  const double cores = std::clamp(usable - waking, 0.0, receivers * kUsableShare);
-  sizing.phones_that_fit = std::min(cores / per_phone, 1e9);
+  sizing.phones_that_fit = std::min(load.for_phones / per_phone, 1e9);
   sizing.limit = fmt::format(
       "the phones need {:.2f} cores at {:.0f} µs a segment each, and {:.0f} receivers on this "
       "machine have {:.2f} to give",
-      needed, to_seconds(costs.phone.cpu) * 1e6, receivers, cores);
+      needed, to_seconds(costs.phone.cpu) * 1e6, receivers, load.for_phones);
   if (for_restarts > 0)
     sizing.limit +=
         fmt::format(", beside {:g} for the nodes that the scenario restarts", for_restarts);
-  if (needed + waking > usable) sizing.limit += hint;
+  sizing.limit += hint;
   return sizing;
 }
 

@@ -3,9 +3,8 @@
 
 #include <cstdint>
 #include <optional>
-#include <string>
 
-#include "cluster/control/sizing/costs.h"
+#include "cluster/control/sizing/capacity.h"
 #include "cluster/control/sizing/cpu_split.h"
 #include "core/scenario/scenario.h"
 
@@ -20,16 +19,13 @@ struct ProcessChoice {
   std::optional<std::uint32_t> receivers_per_host;
 };
 
-struct Sizing {
+// The shortage is that of a crowd that does not fit.
+struct Sizing : Shortage {
   std::uint32_t hosts = 0;
   std::uint32_t receivers_per_host = 0;
   // With slack, for these hosts and receivers. 0 when the processes alone are too many.
   std::uint32_t phones_that_fit = 0;
   CpuSplit cpu_split;
-  // What runs out first, in words.
-  std::string limit;
-  // What to change when no smaller crowd would help.
-  std::string remedy = "fewer hosts and receivers";
 };
 
 // Keeps what the user chose, and fills in the rest. The first measures the costs here.

@@ -9,6 +9,7 @@
 #include "cluster/host/receivers/child_state.h"
 #include "cluster/host/receivers/starter.h"
 #include "core/base/error.h"
+#include "os/machine.h"
 
 namespace layercast::inline control {
 namespace {
@@ -80,7 +81,9 @@ double sampled_phones_each(std::uint32_t phones, double receivers) {
 ReceiverCost time_receivers(const Scenario& scenario, const EncodedSegment& segment,
                             std::uint32_t receivers, Duration of_a_phone) {
   const std::uint32_t phones = scenario.phones();
-  const std::uint32_t sampled = std::min({receivers, phones, kMostSampledReceivers});
+  const auto with_room = static_cast<std::uint32_t>(std::clamp<double>(
+      this_machine().free_memory / kReceiverBytes / 4, 1, kMostSampledReceivers));
+  const std::uint32_t sampled = std::min({receivers, phones, with_room});
   const auto sampled_phones =
       static_cast<std::uint32_t>(sampled * sampled_phones_each(phones, receivers));
   const RunSettings settings{.id = segment.air().run,

@@ -9,6 +9,8 @@
 
 namespace layercast::inline control {
 
+inline constexpr double kReceiverBytes = 0.6e6;  // With one phone.
+
 // The CPU time that a receiver takes beside what its phones would take in a large one.
 struct ReceiverCost {
   // For each block: it wakes with cold caches, and reads the headers.

@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "cluster/control/control.pb.h"
+#include "cluster/control/status/machine_messages.h"
 #include "os/machine.h"
 #include "os/random_id.h"
 
@@ -30,8 +31,10 @@ std::string serialize(const TrialOrder& order) {
   if (order.timing) {
     wire::TrialOrder::Timing& timing = *message.mutable_timing();
     timing.set_plan(order.timing->plan);
-    timing.set_phones(order.timing->phones);
-    timing.set_receivers(order.timing->receivers);
+    timing.set_phones(order.timing->share.phones);
+    timing.set_receivers(order.timing->share.receivers);
+    timing.set_may_share_cores(order.timing->share.may_share_cores);
+    timing.set_plan_for_a_phone(order.timing->plan_for_a_phone);
     timing.set_beside_a_run(order.timing->beside_a_run);
   }
   return message.SerializeAsString();
@@ -41,7 +44,10 @@ TrialOrder order_in(const wire::TrialOrder& message) {
   TrialOrder order{message.run(), message.settings(), message.force()};
   if (message.has_timing()) {
     const wire::TrialOrder::Timing& timing = message.timing();
-    order.timing = {timing.plan(), timing.phones(), timing.receivers(), timing.beside_a_run()};
+    order.timing = {timing.plan(),
+                    timing.plan_for_a_phone(),
+                    {timing.phones(), timing.receivers(), timing.may_share_cores()},
+                    timing.beside_a_run()};
   }
   return order;
 }
@@ -67,13 +73,10 @@ void drop_what_other_roles_say(RoleKind role, wire::NodeStatus& status) {
 }  // namespace
 
 StatusService::StatusService(const NodeContext& context, Role& role)
-    : context_(context),
-      role_(role),
-      start_(random_id()),
-      hosts_(hosts_known_to(context.layout)),
-      machine_(machine_id()) {
+    : context_(context), role_(role), start_(random_id()), hosts_(hosts_known_to(context.layout)) {
   service_ = context.network.serve(kService, [this](std::unique_ptr<Link> link) {
     if (link->peer() != kOperator) return;
+    resources_ = own_resources(context_.data_directory);
     publish();
     link->send(published_);
     link->set_handlers({.received = [this](std::string_view message) { begin_trial(message); }});
@@ -126,14 +129,8 @@ void StatusService::publish() {
   trial.set_run(trial_.run);
   trial.set_obstacle(trial_.obstacle);
   trial.set_most_receivers(trial_.most_receivers);
-  if (trial_.speed) {
-    trial.mutable_speed()->set_cores(trial_.speed->cores);
-    trial.mutable_speed()->set_phone_cpu_ns(trial_.speed->phone.cpu.count());
-    trial.mutable_speed()->set_phone_cores(trial_.speed->phone.cores);
-    trial.mutable_speed()->set_dearest_phone_ns(trial_.speed->dearest_phone.count());
-    trial.mutable_speed()->set_processor(trial_.speed->processor);
-  }
-  message.set_machine(machine_);
+  if (trial_.speed) *trial.mutable_speed() = message_of(*trial_.speed);
+  *message.mutable_resources() = message_of(resources_);
 
   links_.remove_if([](const auto& link) { return !link->is_open(); });
   if (std::exchange(published_, message.SerializeAsString()) == published_) return;
@@ -222,14 +219,8 @@ void StatusMonitor::hear(NodeState& state, std::string_view message) {
     now.status.run_on_air = RunOnAir{run.name(), run.segment(), run.segments()};
   }
   now.trial = {heard.trial().run(), heard.trial().obstacle(), heard.trial().most_receivers()};
-  if (heard.trial().has_speed()) {
-    const wire::NodeStatus::TrialResult::Speed& speed = heard.trial().speed();
-    now.trial.speed = {speed.cores(),
-                       {Duration(speed.phone_cpu_ns()), speed.phone_cores()},
-                       Duration(speed.dearest_phone_ns()),
-                       speed.processor()};
-  }
-  now.machine = heard.machine();
+  if (heard.trial().has_speed()) now.trial.speed = speed_in(heard.trial().speed());
+  if (heard.has_resources()) now.resources = resources_in(heard.resources());
   now.is_misled = heard.hosts() < hosts_;
   update(state, std::move(now));
 }

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "cluster/control/sizing/resources.h"
 #include "cluster/control/status/trial.h"
 #include "cluster/net/worker.h"
 #include "cluster/node/role.h"
@@ -33,7 +34,7 @@ class StatusService {
   const std::uint64_t start_;
   const std::uint32_t hosts_;
   Gauge& ready_ = context_.metrics.gauge("ready", "1 while this node could serve a run");
-  const std::uint64_t machine_;
+  Resources resources_;
   std::pair<RunId, bool> last_ordered_;  // With whether it was a timing.
   std::optional<double> last_cores_;
   TrialResult trial_;
@@ -57,7 +58,7 @@ struct NodeState {
   // Its layout lacks some of the operator's hosts.
   bool is_misled = false;
   TrialResult trial;
-  std::uint64_t machine = 0;  // See machine_id().
+  std::optional<Resources> resources;
 };
 
 inline constexpr const char* kMisled =

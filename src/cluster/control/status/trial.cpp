@@ -1,14 +1,11 @@
 #include "cluster/control/status/trial.h"
 
-#include <fmt/core.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
-#include <iterator>
 #include <thread>
 
+#include "cluster/control/sizing/resources.h"
 #include "cluster/feed/timing.h"
 #include "cluster/host/receivers/receiver_pool.h"
 #include "cluster/tower/plans/proposer.h"
@@ -39,12 +36,6 @@ void try_plans(const RunSettings& settings) {
   const auto due = std::min<std::uint64_t>({ahead + 1, scenario.segments, kMostSegmentsPlanned});
   Proposer proposer{TowerOptions()};
   for (std::uint32_t segment = 0; segment < due; ++segment) proposer.propose(settings, segment);
-}
-
-// They are the children of the host's main thread.
-std::uint32_t running_receivers() {
-  std::ifstream children(fmt::format("/proc/self/task/{}/children", getpid()));
-  return std::distance(std::istream_iterator<pid_t>(children), std::istream_iterator<pid_t>());
 }
 
 // Starts `count` of a host's `wanted` receivers, each with its true number of phones. Returns as
@@ -87,11 +78,19 @@ MachineSpeed time_machine(const Scenario& scenario, const TimingOrder& order,
                           std::optional<double> last_cores) {
   std::optional<double> known_cores;
   if (order.beside_a_run) known_cores = last_cores.value_or(this_machine().cores);
-  MachineSpeed speed = measure_speed(scenario, parse_plan(order.plan), order.phones,
-                                     std::max(order.receivers, 1U), known_cores);
+  MachineSpeed speed =
+      measure_speed(scenario, {parse_plan(order.plan), parse_plan(order.plan_for_a_phone)},
+                    order.share, known_cores);
   spdlog::info("this machine gives {:.2f} cores, and a phone needs {:.1f} millionths of one",
-               speed.cores, speed.phone.cores * 1e6);
+               speed.cores, speed.costs.phone.cores * 1e6);
   return speed;
+}
+
+MachineSpeed time_tower(const RunSettings& settings) {
+  const Costs costs = measure_tower(Planner(settings.scenario, settings.planner_hint));
+  spdlog::info("a segment takes {:.1f} ms to plan on air here, and {:.1f} ms to encode",
+               to_seconds(costs.planning) * 1000, to_seconds(costs.encoding) * 1000);
+  return {.costs = costs};
 }
 
 }  // namespace
@@ -107,7 +106,9 @@ TrialResult try_run(const TrialOrder& order, const Node& self, const Path& data_
     const std::string text = decompress(order.settings, "the run's settings");
     const RunSettings settings = parse_run_settings(text);
     if (order.timing) {
-      result.speed = time_machine(settings.scenario, *order.timing, last_cores);
+      result.speed = self.role == RoleKind::kTower
+                         ? time_tower(settings)
+                         : time_machine(settings.scenario, *order.timing, last_cores);
       return result;
     }
     try_disk(data_directory, text);

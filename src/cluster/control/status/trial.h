@@ -12,11 +12,12 @@
 
 namespace layercast::inline control {
 
-// As for measure_speed().
+// As for measure_speed(). A tower needs none of it.
 struct TimingOrder {
-  std::string plan;  // Serialized.
-  std::uint32_t phones = 0;
-  std::uint32_t receivers = 0;
+  // Serialized.
+  std::string plan;
+  std::string plan_for_a_phone;
+  EvenShare share;
   bool beside_a_run = false;
 };
 
@@ -25,7 +26,7 @@ struct TrialOrder {
   std::string settings;  // Serialized and compressed. Without them, only the disk is tried.
   // A host starts its receivers even if it could not restart so many in time.
   bool force = false;
-  // The host times its machine instead.
+  // The node times its machine instead.
   std::optional<TimingOrder> timing;
 };
 

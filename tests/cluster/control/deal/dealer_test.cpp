@@ -2,6 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
+#include "cluster/control/sizing/sizing.h"
+#include "core/base/random.h"
+
 namespace layercast {
 namespace {
 
@@ -12,8 +17,7 @@ class Dealer : public testing::Test {
   void add_machines(std::uint32_t count, double cores, double phones_per_core,
                     std::uint32_t hosts_each = 1) {
     for (std::uint32_t i = 0; i < count; ++i) {
-      machines.push_back(
-          {{cores, {20us, 1 / phones_per_core}, {}, std::to_string(phones_per_core)}});
+      machines.push_back({{cores, {{20us, 1 / phones_per_core}}, std::to_string(phones_per_core)}});
       while (machines.back().hosts.size() < hosts_each) machines.back().hosts.push_back(hosts++);
     }
   }
@@ -21,12 +25,12 @@ class Dealer : public testing::Test {
   PhoneAssignment deal(std::uint32_t phones) {
     const Scenario scenario{
         .packet_bytes = 1400, .budget = 1000, .groups = {{.name = "all", .phones = phones}}};
-    dealing = deal_phones(scenario, hosts, 40, machines, 0.3);
+    dealing = deal_phones(scenario, hosts, 40, machines);
     return {phones, hosts, 40, dealing.deal};
   }
 
   std::uint32_t hosts = 0;
-  std::vector<HostMachine> machines;
+  std::vector<ClusterMachine> machines;
   Dealing dealing;
 };
 
@@ -44,7 +48,7 @@ TEST_F(Dealer, TakesNoMachineToBeFasterThanMostWithItsProcessor) {
   add_machines(20, 1, 25'000);
   const PhoneAssignment sober = deal(300'000);
   const std::uint32_t fit = dealing.phones_that_fit;
-  for (std::uint32_t lucky = 0; lucky < 15; ++lucky) machines[lucky].speed.phone.cores /= 2;
+  for (std::uint32_t lucky = 0; lucky < 15; ++lucky) machines[lucky].speed.costs.phone.cores /= 2;
   const PhoneAssignment dealt = deal(300'000);
   EXPECT_EQ(dealing.phones_that_fit, fit);
   for (std::uint32_t host = 0; host < hosts; ++host)
@@ -53,7 +57,7 @@ TEST_F(Dealer, TakesNoMachineToBeFasterThanMostWithItsProcessor) {
 
 TEST_F(Dealer, LetsNoRareSlowMachineSpeakForItsProcessor) {
   add_machines(20, 1, 25'000);
-  machines[19].speed.phone.cores *= 2;
+  machines[19].speed.costs.phone.cores *= 2;
   const PhoneAssignment dealt = deal(300'000);
   EXPECT_GE(dealing.phones_that_fit, 300'000);
   EXPECT_NEAR(1.0 * dealt.seats(19) / dealt.seats(18), 0.5, 0.03);
@@ -85,7 +89,8 @@ TEST_F(Dealer, TellsEachHostHowManyShareItsCores) {
 
 TEST_F(Dealer, SparesRelaysAndTheHostBesideATower) {
   add_machines(100, 1, 20'000);
-  machines[90].towers = 1;
+  machines[90].back_end = {{.role = RoleKind::kTower}};
+  machines[90].speed.costs.encoding = 300ms;
   const PhoneAssignment dealt = deal(1'000'000);
   EXPECT_LT(dealt.seats(0), 0.9 * dealt.seats(99));
   EXPECT_LT(dealt.seats(90), 0.7 * dealt.seats(99));
@@ -112,6 +117,74 @@ TEST_F(Dealer, NeitherOverloadsAWeakHostNorLetsItLimitTheCrowd) {
     }
   }
   EXPECT_THAT(dealing.limit, testing::HasSubstr("with 10.0 cores"));
+}
+
+TEST_F(Dealer, AnswersAsALocalRunDoesIfAllNodesShareOneMachine) {
+  std::size_t accepted = 0;
+  std::size_t refused = 0;
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+    Random random(Stream::kPlanSearch, {seed});
+    const auto up_to = [&](double most) -> std::uint32_t {
+      return std::pow(most, random.uniform());
+    };
+    hosts = up_to(40);
+    const std::uint32_t receivers = up_to(400);
+    Scenario scenario{.packet_bytes = 1400,
+                      .budget = up_to(5000),
+                      .groups = {{.name = "all", .phones = hosts * up_to(10'000)}}};
+    scenario.segment_ms = 2000 / up_to(100);
+    scenario.deadline_ms = 20 * up_to(50);
+    const Duration phone = up_to(20'000) * 1us;
+    const Costs costs{.phone = {phone, to_seconds(phone) * 1000 / scenario.segment_ms},
+                      .planning = up_to(1e6) * 1us,
+                      .encoding = up_to(1e6) * 1us,
+                      .receiver = {up_to(3000) * 1us},
+                      .dearest_phone = 2 * phone,
+                      .dearest_lone_phone = 5 * phone};
+    const double cores = up_to(32);
+    machines = {{{cores, costs}, std::vector<std::uint32_t>(hosts)}};
+    std::iota(machines[0].hosts.begin(), machines[0].hosts.end(), 0);
+    std::vector<Node>& back_end = machines[0].back_end;
+    back_end.insert(back_end.end(), kStores, {.role = RoleKind::kStore});
+    back_end.insert(back_end.end(), kTowers, {.role = RoleKind::kTower});
+    back_end.insert(back_end.end(), kCollectors, {.role = RoleKind::kCollector});
+
+    const Sizing local = size_for({cores, 1ULL << 50U}, scenario, costs, {hosts, receivers});
+    dealing = deal_phones(scenario, hosts, receivers, machines);
+    ASSERT_NEAR(dealing.phones_that_fit, local.phones_that_fit, 1) << seed << ": " << local.limit;
+    accepted += local.phones_that_fit >= scenario.phones() ? 1 : 0;
+    refused += local.phones_that_fit == 0 ? 1 : 0;
+  }
+  EXPECT_GT(accepted, 100);
+  EXPECT_GT(refused, 100);
+}
+
+TEST_F(Dealer, RefusesASlowTowerOnAMachineOfItsOwn) {
+  add_machines(4, 8, 20'000);
+  machines.push_back({{8, {.encoding = 900ms}}, {}, {{.role = RoleKind::kTower, .index = 1}}});
+  deal(4);
+  EXPECT_EQ(dealing.phones_that_fit, 0);
+  EXPECT_THAT(dealing.limit, testing::ContainsRegex("tower-2.*to encode"));
+  machines.back().speed.costs = {.planning = 1100ms};
+  deal(4);
+  EXPECT_THAT(dealing.limit, testing::ContainsRegex("tower-2.*to plan"));
+}
+
+TEST_F(Dealer, GivesNoPhonesToAMachineThatItsReceiversWouldFill) {
+  add_machines(3, 1, 20'000);
+  machines[1].speed.costs.receiver.block = 20ms;
+  EXPECT_EQ(deal(3000).seats(1), 0);
+  EXPECT_GE(dealing.phones_that_fit, 3000);
+}
+
+TEST_F(Dealer, TakesFewerReceiversOnlyIfTheyHoldEachOtherUp) {
+  add_machines(1, 3, 50);
+  Scenario scenario{.budget = 1000, .groups = {{.name = "all", .phones = 2000}}};
+  scenario.spread_ms = 950;
+  machines[0].speed.costs.receiver.block = 700us;
+  EXPECT_EQ(best_receivers_per_host(scenario, 1, 40, machines), 40);
+  machines[0].speed.costs.dearest_phone = 23ms;
+  EXPECT_EQ(best_receivers_per_host(scenario, 1, 40, machines), 3);
 }
 
 }  // namespace

@@ -1,0 +1,68 @@
+// What one machine can carry. A local run and each machine of a cluster are judged by these rules.
+// They touch no clock. The figures are from journal/run-sizing.md.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "cluster/control/sizing/costs.h"
+
+namespace layercast::inline control {
+
+// The share of a core's time that phones may fill. The rest is slack.
+inline constexpr double kUsableShare = 0.8;
+
+struct Shortage {
+  std::string limit;  // What runs out first.
+  // What to change when no smaller crowd would help.
+  std::string remedy = "fewer hosts and receivers";
+  bool is_for_waking = false;  // Nothing is amiss but the receivers' own work.
+};
+
+// All that shares a machine.
+struct Tenants {
+  std::uint32_t stores = 0;
+  std::uint32_t towers = 0;
+  std::uint32_t collectors = 0;
+  std::uint32_t hosts = 0;
+  // Those of the feed that come in or go out, with the ones that it may have to take over.
+  std::uint32_t streams = 0;
+  // Of all its hosts.
+  std::uint32_t receivers = 0;
+  std::uint32_t phones = 0;
+  double cores_for_restarts = 0;  // Hosts keep off these.
+
+  std::uint32_t back_end() const { return stores + towers + collectors; }
+};
+
+// In cores.
+struct Load {
+  double back_end = 0;
+  double nodes = 0;   // All that the back end and the hosts take from the phones.
+  double usable = 0;  // What that leaves to the receivers, with slack.
+  double waking = 0;  // What the receivers need of it beside their phones.
+  double for_phones = 0;
+};
+
+Load load_on(double cores, const Scenario& scenario, const Costs& costs, const Tenants& tenants);
+
+// Why the nodes could not keep time even with no phones.
+std::optional<Shortage> refuse_nodes(double cores, const Scenario& scenario, const Costs& costs,
+                                     const Tenants& tenants);
+// Why no phone could keep time there on these receivers. That includes the nodes' reasons.
+std::optional<Shortage> refuse_receivers(double cores, const Scenario& scenario, const Costs& costs,
+                                         const Tenants& tenants);
+
+double cores_for_a_stream(const Scenario& scenario);
+// What so many receivers need beside their phones.
+double cores_to_wake(const Scenario& scenario, double receivers, Duration block);
+
+// In bytes, beside what the back end holds when idle.
+double memory_for(const Scenario& scenario, std::size_t stored_plan, const Tenants& tenants);
+std::optional<Shortage> refuse_memory(double needed, std::uint64_t free);
+
+// Each takes about a byte a slot.
+double plans_held_by_tower(const Scenario& scenario);
+
+}  // namespace layercast::inline control
