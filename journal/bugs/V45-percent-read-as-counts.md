@@ -1,10 +1,24 @@
-# V45: A named column of losses in percent is read as counts, though the other counts contradict it
+# V45: A named column of losses in percent is read as counts
 
-Status: open
-Found by: an independent tester, who is a model. No fix has been tried. Its test is case V45 of `tests/cases`.
+Status: fixed
+Found by: an independent tester, a model.
 
-- Harm: wrong answer, on the unsafe side, but only after the user names the column. Promise: D47. It was a lead in files.md.
-- Steps: `sent,received,loss`, with rows such as `1000,850,15`. The bare file is refused, so give `--column sent=sent,lost=loss`.
-- Figures: 4,495 lost of 300,000, where 44,950 are. Control, with true counts: right.
-- Cause (not traced): a third count that is not named is not held against the two that are.
-- Fix: refuse if a column headed sent, lost or received disagrees with the two that were named.
+## How it showed
+
+Under `sent,received,loss`, 4,495 were lost for 44,950.
+
+## Cause
+
+A third count was not held against the two that were named.
+
+## Fix
+
+A count under its own heading is now a witness, unless both named ones are under theirs, or `where` vouches for it.
+
+## Cost
+
+A file whose third count is wrong needs `where`.
+
+## Test
+
+`tests/cases`, case V45.

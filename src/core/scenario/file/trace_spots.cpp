@@ -16,6 +16,10 @@ namespace layercast::inline scenario {
 namespace {
 
 // In the order of their numbers, so that walk2 comes before walk10.
+bool comes_before(const std::string& one, const std::string& other) {
+  return strverscmp(one.c_str(), other.c_str()) < 0;
+}
+
 std::vector<std::string> expand(const Path& directory, const std::string& pattern) {
   const Path path = directory / pattern;
   std::error_code unreadable;
@@ -32,10 +36,25 @@ std::vector<std::string> expand(const Path& directory, const std::string& patter
   std::vector<std::string> files(found.gl_pathv, found.gl_pathv + found.gl_pathc);
   globfree(&found);
   if (files.empty()) throw BadInput("no file matches " + path.string());
-  std::ranges::sort(files, [](const std::string& a, const std::string& b) {
-    return strverscmp(a.c_str(), b.c_str()) < 0;
-  });
+  std::ranges::sort(files, comes_before);
   return files;
+}
+
+// A list has its own order, but a shell lists walk10 before walk2, and flags cannot show that.
+void check_order_of_pieces(const std::vector<std::string>& paths) {
+  const auto without_digits = [](std::string path) {
+    std::erase_if(path, [](char letter) { return letter >= '0' && letter <= '9'; });
+    return path;
+  };
+  const auto early = std::ranges::adjacent_find(paths, [&](const auto& path, const auto& next) {
+    return next.size() < path.size() && comes_before(next, path) &&
+           without_digits(next) == without_digits(path);
+  });
+  if (early == paths.end()) return;
+  throw BadInput(fmt::format(
+      "{} would be joined before {}. For the order of their numbers, give a pattern in quotes. "
+      "For this order, rename them",
+      *early, *std::next(early)));
 }
 
 void check_length(double packets) {
@@ -162,6 +181,7 @@ TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
     if (paths.size() > kMaxTraceFiles)
       throw BadInput("the traces pass the limit of " + counted(kMaxTraceFiles, "file"));
   }
+  if (request.joined) check_order_of_pieces(paths);
 
   std::vector<TraceFile> files;
   std::vector<std::string> sources;

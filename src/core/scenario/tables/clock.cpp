@@ -19,6 +19,7 @@ constexpr double kHiccup = 8;    // Packets.
 constexpr auto kTimeHeading =
     "time(?!out)|stamp|epoch|clock|utc|elapsed|^(t|ts|pts|secs?|seconds?)$";
 constexpr auto kTotalHeading = "byte|octet|bits|size|total|sum|cum";
+constexpr auto kShareHeading = "%|percent|progress|fraction";
 constexpr std::array kPartsOfATime{R"(^(s|ss|secs?|seconds?)$)", R"(^(m|mm|mins?|minutes?)$)",
                                    R"(^(h|hh|hrs?|hours?)$)"};
 
@@ -217,25 +218,37 @@ class ClockColumn {
     if (!has_other_receivers_) add_places(added);
   }
 
-  // By its cells, its heading, or the size of a time since 1970. In seconds, that is a counter's
-  // too.
+  // By its cells or its heading.
   std::vector<double> stated_units() const {
-    constexpr double kYear2001Ms = 1e12, kYear2096Ms = 4e12;
     if (!times_.units_ms.empty()) return times_.units_ms;
     if (const std::optional<double> unit_ms = stated_unit_ms(table_, column_)) return {*unit_ms};
-    for (const double unit_ms : {1.0, 1e-3, 1e-6}) {
-      const double since_ms = times_.values[ticks_.front().row] * unit_ms;
-      if (since_ms > kYear2001Ms && since_ms < kYear2096Ms) return {unit_ms};
-    }
     return {};
   }
 
-  // Such as RTP's, which has 90 to a millisecond for video, and 8, 16 or 48 for sound.
+  // That settles no unit: a clock that counts from a boot has any size.
+  bool may_count_from_1970(double unit_ms) const {
+    constexpr double kYear2001Ms = 1e12, kYear2096Ms = 4e12;
+    const double since_ms = times_.values[ticks_.front().row] * unit_ms;
+    return since_ms > kYear2001Ms && since_ms < kYear2096Ms;
+  }
+
+  // Of an even column with no time's name. Beside sizes, a time may also step by a fraction, or
+  // bound the rows.
+  bool looks_like_a_time(double step) const {
+    if (clock_.counts || heading_has(kTotalHeading) || heading_has(kShareHeading)) return false;
+    return may_count_from_1970(1) || may_count_from_1970(1e-3) || may_count_from_1970(1e-6) ||
+           (options_.format == TraceFormat::kSegments &&
+            (std::abs(step - std::round(step)) > step / 100 ||
+             heading_has(R"(^(start|begin|end)\W*$)")));
+  }
+
+  // RTP's timestamp has 90 to a millisecond for video, and 8, 16 or 48 for sound.
   bool counts_own_ticks(double step) const {
     const auto fits = [&](int rate) {
-      return std::abs(step / (rate * options_.interval_ms) - 1) < 0.1;
+      return std::abs(step / (rate * options_.interval_ms) - 1) < 0.015;
     };
-    return heading_has("rtp|tick") || std::ranges::any_of(std::array{8, 16, 48, 90}, fits);
+    return has_own_unit(table_, column_) ||
+           (heading_has(R"(stamp|^ts\b)") && std::ranges::any_of(std::array{8, 16, 48, 90}, fits));
   }
 
   // Sets `interval_`. False if the column is no clock.
@@ -251,13 +264,9 @@ class ClockColumn {
 
     std::vector<double> units = stated_units();
     const bool has_unit = !units.empty();
-    // Whatever its name, an even column is a time if it has a time's unit. Beside sizes, so is one
-    // that steps by a fraction, or that bounds the rows.
-    const bool times_segments = options_.format == TraceFormat::kSegments &&
-                                (std::abs(even - std::round(even)) > even / 100 ||
-                                 (!clock_.counts && heading_has(R"(^(start|begin|end)\W*$)")));
-    if (even > 0 && (has_unit || times_segments)) is_time_ = is_named_ = true;
+    if (even > 0 && (has_unit || looks_like_a_time(even))) is_time_ = is_named_ = true;
     if (!has_unit) units = {1000, 1, 1e-3, 1e-6, 86'400'000};
+    if (heading_has(R"(\bmin(ute)?s?\b)")) units.push_back(60'000);
     const bool is_counter = !is_time_ && (heading_has("seq") || (clock_.counts && even > 0));
     const double slack = is_time_ || options_.skips ? kFarOff : 1.05;
     for (const double unit_ms : is_counter ? std::vector<double>() : units) {
@@ -280,11 +289,12 @@ class ClockColumn {
           unit_ms > 0 && (are_whole_ || (even == 0 && own > interval_ && !is_numbered()));
       interval_ = std::min(interval_, own);  // Of the clock and the interval, the slower holds.
       if (clock_.is_time) return true;
-      if (unit_ms == 0 && !are_whole_ && !options_.skips && !clock_.counts &&
-          !counts_own_ticks(own)) {
+      const bool numbers_rows = clock_.counts && !may_count_from_1970(1000);
+      if (unit_ms == 0 && !are_whole_ && !numbers_rows && !counts_own_ticks(own)) {
         refuse(fmt::format(
-            "steps by {:.4g}, which is not the {} ms of `{}` in s, ms, µs or ns. Correct that", own,
-            to_text(options_.interval_ms),
+            "steps by {:.4g}, which is not the {} ms of `{}` in s, ms, µs or ns. Correct that, or "
+            "if it has a unit of its own, put `ticks` in its heading",
+            own, to_text(options_.interval_ms),
             options_.format == TraceFormat::kSegments ? "segment_ms" : "interval_ms"));
       }
       if (unit_ms > 0 && !is_vouched_for(table_, column_, options_)) {
@@ -353,8 +363,7 @@ class ClockColumn {
              !mentions(table_.headings[other],
                        "frame|^sf$|slot|symbol|packet|pkt|index|idx|part|mark|size|len|sec");
     };
-    if (size <= kMostReceivers &&
-        (is_named_ || (clock_.counts && std::ranges::any_of(table_.unread, takes_turns)))) {
+    if (size <= kMostReceivers && (is_named_ || std::ranges::any_of(table_.unread, takes_turns))) {
       refuse(options_.format == TraceFormat::kSegments
                  ? "has several rows for each value. Give one row a segment, and a column to each "
                    "layer"
@@ -580,12 +589,17 @@ bool is_named_as_time(const Table& table, std::size_t column) {
          mentions(table.headings[column], kTimeHeading);
 }
 
+bool has_own_unit(const Table& table, std::size_t column) {
+  return mentions(table.label(column), R"(rtp|tick|\b(frames|samples)\b)");
+}
+
 std::optional<double> stated_unit_ms(const Table& table, std::size_t column) {
+  // The shortest symbols are also parts of names, so they count only where a unit stands.
   constexpr std::array<std::pair<const char*, double>, 4> kUnits{
       {{R"(\b(ms|msecs?|millis\w*)\b)", 1},
-       {R"((\bu|µ|μ)s(ecs?)?\b|\bmicros)", 1e-3},
-       {R"(\b(ns|nsecs?|nanos\w*)\b)", 1e-6},
-       {R"(\b(s|secs?|seconds?)\b)", 1000}}};
+       {R"((^|[ (\[/])us( since|[ )\]]*$)|(µ|μ)s\b|(\bu|µ|μ)secs?\b|\bmicros)", 1e-3},
+       {R"((^|[ (\[/])ns( since|[ )\]]*$)|\b(nsecs?|nanos\w*)\b)", 1e-6},
+       {R"((^|[ (\[/])s( since|[ )\]]*$)|\b(secs?|seconds?)\b)", 1000}}};
   const std::string label = table.label(column);
   // After a bar, a unit belongs to a time as in t/ms, or to a rate.
   if (mentions(label, R"(/|\bper\b)") && !mentions(label, R"(^t\b|time)")) return std::nullopt;

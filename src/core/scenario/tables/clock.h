@@ -41,6 +41,9 @@ bool is_named_as_time(const Table& table, std::size_t column);
 // The unit of time that its heading or the row of units gives, in ms.
 std::optional<double> stated_unit_ms(const Table& table, std::size_t column);
 
+// They say that it counts ticks or the like, whose length is unknown.
+bool has_own_unit(const Table& table, std::size_t column);
+
 // The column of `skips`, or else the unread one that has most to say. `end` is the place after the
 // last row. Refuses a time that cannot be read, goes back or is at odds with the interval.
 // A time that `where` vouches for, or one beside numbers that show the `skips`, only gives lengths.

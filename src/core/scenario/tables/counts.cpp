@@ -26,6 +26,20 @@ static auto names_of_counts(const Table& table, const TraceOptions& options) {
         at && mentions(table.label(*at), R"(%|pct|percent|rate\b|\b(ratio|fraction)\b)"))
       table.refuse(in_quotes(name) + " is a percentage, and no count of packets");
   }
+  // A count under its own heading is a witness against two that are not both under theirs.
+  const auto is_own = [&](const auto& named) {
+    return table.find(named.first) == table.find(named.second);
+  };
+  if (names.size() == 2 && !std::ranges::all_of(names, is_own)) {
+    for (const char* count : {"sent", "lost", "received"}) {
+      const auto is_taken = [&](const auto& named) {
+        return table.find(named.second) == table.find(count);
+      };
+      if (table.find(count) && std::ranges::count(table.unread, table.find(count)) > 0 &&
+          std::ranges::none_of(names, is_taken))
+        names.try_emplace(count, count);
+    }
+  }
   if (is_whole && names.size() > 1) return names;
   table.ask("is not headed just sent, lost and received",
             R"(Name two of them: column = { sent = "A", lost = "B" } (--column sent=A,lost=B).)");
@@ -67,7 +81,10 @@ static std::vector<RowCounts> counts_in(const Table& table, const CountColumns& 
     const auto sent = columns.contains("sent") ? count("sent") : count("received") + count("lost");
     const auto lost = columns.contains("lost") ? count("lost") : sent - count("received");
     if (columns.size() == 3 && sent != lost + count("received"))
-      table.refuse("sent is not lost plus received; name the two to trust in `column`", row);
+      table.refuse(
+          "sent is not lost plus received; name the two to trust in `column`, and if "
+          "that is done, the third in where = { NAME = \"!none\" }",
+          row);
     intervals.push_back({sent, lost});
   }
   return intervals;

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "core/scenario/tables/cut_off.h"
+#include "core/scenario/tables/summaries.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -30,6 +31,40 @@ double sinr_in(const Table& table, std::size_t row, std::size_t column) {
                row);
 }
 
+// Simulators write ratios, and modems write steps.
+void refuse_other_units(const Table& table, std::size_t column) {
+  constexpr auto kOther =
+      R"(\b(lin(ear)?|dbm|steps?|tenths|index|[cd]db)\b|%|\D (x|×|\*) ?\d+\b|[a-z]\*\d)"
+      R"(|[(\[] *(0?[.,]\d+|1/\d+) *db)";
+  if (!mentions(table.label(column), kOther)) return;
+  table.refuse(table.describe(column) +
+               " is said not to be in plain dB. Convert it, and give its unit as dB");
+}
+
+bool has_no_headings(const Table& table) {
+  return std::ranges::all_of(table.headings, &std::string::empty);
+}
+
+// A heading may be a setting in dB, or a data frame's number for the column.
+void refuse_doubtful_first_seat(const Table& table, std::size_t column) {
+  if (!has_no_headings(table) || table.rows.size() < 3) return;
+  const auto rest_mentions = [&](const char* pattern) {
+    return std::ranges::count_if(std::span(table.rows).subspan(1), [&](const Table::Row& row) {
+      return mentions(table.cell(row, column), pattern);
+    });
+  };
+  const std::string_view first = table.cell(0, column);
+  if (mentions(first, "db")
+          ? rest_mentions("db") > 0
+          : first != std::to_string(table.cell(0, 0).empty() ? column - 1 : column) ||
+                rest_mentions(R"(^\W*\d+$)") > 0)
+    return;
+  table.refuse(
+      fmt::format("{0} may be a heading, or a seat. Give column = {0}, or put a heading above it",
+                  in_quotes(first)),
+      0);
+}
+
 }  // namespace
 
 SeatMap read_seats_table(const TableFile& file, const std::optional<std::string>& name) {
@@ -37,21 +72,30 @@ SeatMap read_seats_table(const TableFile& file, const std::optional<std::string>
   if (name) names.push_back(*name);
   Table table(file, names);
   if (table.rows.empty()) table.refuse("has no seats");
+  table.takes_any_number = true;
+  const auto is_named = [&](std::size_t at) { return is_same_name(table.cell(0, at), *name); };
+  if (name && has_no_headings(table) && !table.find(*name) &&
+      std::ranges::any_of(table.unread, is_named) && table.rows.size() > 1)
+    table.raise_first_row();
   if (!name && table.unread.size() != 1)
     table.ask("has several columns", "Name the one with the SINR in `column`.");
   const std::size_t column = table.read(name ? *name : table.name_of(table.unread.front()));
   refuse_cut_number(table, {&column, 1});
-  if (const auto row = column > 0 ? row_of_a_summary(table, 0) : std::nullopt)
+  refuse_other_units(table, column);
+  refuse_doubtful_first_seat(table, column);
+  if (const auto row = summary_of_readings(table, column))
     table.refuse(
-        in_quotes(table.cell(*row, 0)) + " looks like a summary, and no seat; delete the row", row);
+        in_quotes(table.cell(*row, 0, column > 0 ? column : kMaxTableColumns)) +
+            " looks like a summary, and no seat; delete the row, or put a digit in the seat's name",
+        row);
 
   std::vector<SeatRow> seats;
   std::size_t empty = 0;
   for (std::size_t row = 0; row < table.rows.size(); ++row) {
     if (table.headings.size() == 1) empty += table.rows[row].empty_before;
-    if (const std::string_view cell = table.cell(row, column); is_no_reading(cell)) {
+    if (is_no_reading(table.cell(row, column))) {
       ++empty;
-    } else if (is_value(cell) || cell != table.headings[column]) {  // Joined logs repeat it.
+    } else if (!table.repeats_heading_or_unit(row, column)) {
       seats.push_back({sinr_in(table, row, column), table.rows[row].line});
     }
   }

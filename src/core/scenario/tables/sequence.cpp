@@ -219,7 +219,7 @@ struct Sequence {
 
   std::vector<std::uint8_t> losses(std::int64_t first, std::int64_t end) const {
     std::vector<std::uint8_t> rows_due(end - first, options.replies == true ? 2 : 1);
-    std::int64_t outside = 0, repeats = 0;
+    std::int64_t outside = 0, repeats = 0, beyond = 0, reruns = 0;
     for (std::size_t row = 0, went_back = 0, run = 0; row < places.size(); ++row) {
       const std::int64_t place = places[row], before = places[row - (row > 0)];
       const bool is_inside = place >= first && place < end;
@@ -227,6 +227,9 @@ struct Sequence {
       if (is_inside && !is_repeat) --rows_due[place - first];
       outside += !is_inside;
       repeats += is_repeat;
+      beyond += place >= end && place <= highest;
+      // However often packets come twice, their numbers move on.
+      reruns += place < before && place <= lowest + 1 && before >= highest - 1;
       if (place < before) went_back = row;
       run = place < before ? 0 : run + (is_repeat && place > before);
       if (run == 4 * kFew && went_back > 0) refuse_jump(numbers[went_back - 1], went_back);
@@ -234,6 +237,18 @@ struct Sequence {
     const bool skips = std::search_n(rows_due.begin(), rows_due.end(), 2, 0) == rows_due.end();
     if (numbers.size() > 2 * kFew && ((skips && !options.sent) || highest - lowest < 2))
       table.refuse("does not count up by ones; check `format`, or if that is loss, give `sent`");
+    if (reruns > 1) {
+      table.refuse(
+          "runs through the same numbers again and again, as the symbols of blocks do. "
+          "Number the packets across all blocks");
+    }
+    // A recording may outlast the time that it was set for by a moment. A `first` that leaves rows
+    // out too picks a part on purpose.
+    if (first <= lowest && beyond > kFew + (end - first) / kNear) {
+      table.refuse(fmt::format(
+          "counts on for {} beyond `sent`. Give sent = {} or more (--sent), or remove them",
+          counted(beyond, "row"), highest + 1 - first));
+    }
     const bool too_many = 5 * repeats > std::ssize(places) || std::ranges::max(rows_due) == 0;
     if (repeats > kFew && too_many && !options.replies) {
       table.ask(counted(repeats, "number") + " come twice, as those of two streams do",

@@ -23,21 +23,30 @@ std::vector<std::size_t> Table::columns_of_values(std::size_t first) const {
   return columns;
 }
 
+bool Table::numbers_its_rows() const {
+  const auto is_out_of_step = [&](const Row& before, const Row& row) {
+    return before.fields != row.fields && value_of(cell(row, 0)) != value_of(cell(before, 0)) + 1;
+  };
+  return std::ranges::adjacent_find(rows, is_out_of_step) == rows.end();
+}
+
 void Table::check_widths(std::size_t column, bool is_by_number) const {
   const std::size_t width = headings.size();
   const std::vector<std::size_t> numeric = columns_of_values(0);
   const bool are_alike =
       std::ranges::adjacent_find(rows, std::not_equal_to(), &Row::fields) == rows.end();
+  const bool first_stays = !takes_any_number || (column > 0 && numbers_its_rows());
   const auto fits = [&](const Row& row) {
     if (separator_ == ' ' || row.cells > width) return row.cells == width;
-    if (column == 0 || row.fields == width || row.fields == heading_fields_) return true;
+    if (row.fields == width || row.fields == heading_fields_) return true;
+    if (column == 0 && !takes_any_number) return true;
     // Then it is the headings that may be out of place.
     if (are_alike) return is_by_number;
-    // No number has moved if each is in its column, or if there is none.
+    // No number has moved if each is in its column, or if there is none but the row's own.
     const auto has_value = [&](std::size_t at) { return is_value(cell(row, at)); };
     std::size_t values = 0;
     for (std::size_t at = 1; at < row.cells; ++at) values += has_value(at);
-    return values == 0 ||
+    return (values == 0 && (!has_value(0) || first_stays)) ||
            (values + has_value(0) == numeric.size() && std::ranges::all_of(numeric, has_value));
   };
   const auto odd = std::ranges::find_if_not(rows, fits);
@@ -67,20 +76,24 @@ void Table::check_comments(std::size_t column) const {
     const std::vector<std::string_view> cells = cells_of(text, separator_);
     const auto is_in_place = [&](std::size_t at) { return at == 0 || !is_word(cells[at]); };
     // A spreadsheet fills a cell with marks if its number does not fit.
-    const bool is_row = cells.size() == 1
-                            ? line > rows.front().line && mentions(text, "^###+$")
-                            : std::ranges::any_of(cells, is_value) && !mentions(text, "^#+ +[a-z]");
-    if (is_row && cells.size() == rows.front().fields && std::ranges::all_of(numeric, [&](auto at) {
-          return at >= cells.size() || is_in_place(at);
-        })) {
+    const bool is_prose = mentions(text, "^#+ +[a-z]");
+    const bool is_row = cells.size() == 1 ? (heading_fields_ > 0 || line > rows.front().line) &&
+                                                mentions(text, "^###+$")
+                                          : std::ranges::any_of(cells, is_value) && !is_prose;
+    const bool has_its_value = !is_prose && column < cells.size() && is_value(cells[column]) &&
+                               cells.size() <= headings.size();
+    if (has_its_value || (is_row && cells.size() == rows.front().fields &&
+                          std::ranges::all_of(numeric, [&](auto at) {
+                            return at >= cells.size() || is_in_place(at);
+                          }))) {
       refuse_line(line,
                   "may be a comment, or a row. Remove it, or if it is a row, put its first cell in "
                   "quotes");
     }
     const auto names = cells_of(std::string_view(text).substr(1), separator_);
     if (names.size() != headings.size() || find(names[column]) == column) continue;
-    if (separator_ == ' ' ? std::ranges::all_of(names, is_heading)
-                          : std::ranges::any_of(names, is_heading) && line > rows.front().line)
+    if ((separator_ == ' ' && std::ranges::all_of(names, is_heading)) ||
+        (std::ranges::any_of(names, is_heading) && line > rows.front().line))
       refuse_line(line, "gives the columns other headings. Give all rows the same columns");
   }
 }

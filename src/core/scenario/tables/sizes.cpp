@@ -6,6 +6,7 @@
 #include "core/scenario/tables/clock.h"
 #include "core/scenario/tables/cut_off.h"
 #include "core/scenario/tables/median.h"
+#include "core/scenario/tables/summaries.h"
 #include "core/scenario/tables/sums.h"
 #include "core/scenario/tables/table.h"
 #include "core/scenario/tables/written_times.h"
@@ -224,7 +225,8 @@ static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>&
 
 static void refuse_other_durations(const Table& table, std::size_t column, double segment_ms) {
   constexpr double kSlack = 0.1;
-  if (!mentions(table.label(column),
+  if (has_own_unit(table, column) ||
+      !mentions(table.label(column),
                 R"(^((pkt|frame|seg(ment)?|chunk) )?(dur(ation)?\b|length \W*m?s))"))
     return;
   std::vector<double> units = read_times(std::array{table.cell(0, column)}, false).units_ms;

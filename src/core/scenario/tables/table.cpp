@@ -56,15 +56,16 @@ Table::Table(const TableFile& source, std::span<const std::string> names)
 char Table::choose_separator(std::string_view sample) {
   struct Reading {
     char separator;
-    std::size_t score = 0;   // The values that it sets apart. Blanks count for less.
-    bool is_headed = false;  // A row of words is as wide as most rows of values below it.
-    bool is_bare = false;    // Most rows are several values, and nothing else.
+    std::size_t score = 0;          // The values that it sets apart. Blanks count for less.
+    bool is_headed = false;         // A row of words is as wide as most rows of values below it.
+    bool is_bare = false;           // Most rows are several values, and nothing else.
+    bool ends_in_readings = false;  // Most rows are several cells, and end in a number or its lack.
   };
   std::vector<Reading> readings;
   for (const char separator : heading_line_ ? heading_line_->separators : kSeparators) {
     split(sample, separator);
     Reading& reading = readings.emplace_back(Reading{separator});
-    std::size_t heading_width = 0, under_heading = 0, bare = 0;
+    std::size_t heading_width = 0, under_heading = 0, bare = 0, ending = 0;
     for (const Row& row : rows) {
       std::size_t values = 0;
       bool is_parted = row.cells > 1;
@@ -77,13 +78,22 @@ char Table::choose_separator(std::string_view sample) {
       if (values == 0 && under_heading == 0) heading_width = row.fields;
       under_heading += is_parted && values > 0 && row.fields == heading_width;
       bare += is_parted && values == row.cells;
+      const std::string_view last = cell(row, row.cells - 1);
+      ending +=
+          is_parted && (is_value(last) ? std::isfinite(value_of(bare_number(last)))
+                                       : is_broken_value(last) && last.find(',') == last.npos);
     }
     reading.is_headed = 2 * under_heading > rows.size();
+    reading.ends_in_readings = 2 * ending > rows.size();
     reading.is_bare = 2 * bare > rows.size();
   }
   const Reading best = std::ranges::max(readings, {}, &Reading::score);
   for (const Reading& other : readings) {
-    if (heading_line_ || (other.is_headed <= best.is_headed && other.is_bare <= best.is_bare))
+    // Only a comma also stands within numbers and lists, so it wins by no count.
+    const bool may_hold_commas = best.separator == ',' && other.separator != ',' &&
+                                 !best.is_headed && other.ends_in_readings;
+    if (heading_line_ ||
+        (other.is_headed <= best.is_headed && other.is_bare <= best.is_bare && !may_hold_commas))
       continue;
     refuse(fmt::format(
         "may be separated by {:?} or by {:?}. Give it headings, and name the column by its heading",
@@ -367,6 +377,11 @@ std::string Table::label(std::size_t column) const {
   return in_words(headings[column] + " " + units_[column]);
 }
 
+bool Table::repeats_heading_or_unit(std::size_t row, std::size_t column) const {
+  const std::string_view text = cell(row, column);
+  return !text.empty() && !is_value(text) && (text == headings[column] || text == units_[column]);
+}
+
 std::size_t Table::read_once(std::string_view name) {
   const std::size_t column = read(name);
   if (std::ranges::count(quantities_, column) > 0)
@@ -429,24 +444,6 @@ void Table::ask(const std::string& cause, const std::string& remedy) const {
   for (std::size_t i = 0; i < std::min(rows.size(), kRowsShown); ++i)
     text += fmt::format("\n  line {}: {}", rows[i].line, in_quotes(cell(i, 0, kMaxTableColumns)));
   refuse(text + survey() + "\n" + remedy);
-}
-
-std::optional<std::size_t> row_of_a_summary(const Table& table, std::size_t column) {
-  constexpr std::size_t kLastRows = 4;
-  constexpr auto kSum = R"(^(grand )?(totals?|sum|average|mean)\W*$)";
-  constexpr auto kStatistic = R"(^(avg|median|max(imum)?|min(imum)?|st(d)?\.? ?dev)\W*$)";
-  std::map<std::string_view, std::size_t> counts;
-  for (std::size_t row = 0; row < table.rows.size(); ++row) ++counts[table.cell(row, column)];
-  std::optional<std::size_t> word;
-  for (std::size_t row = 0; row < table.rows.size(); ++row) {
-    const std::string_view cell = table.cell(row, column);
-    if (cell.empty() || cell.find_first_of("0123456789") != cell.npos) continue;
-    if (mentions(cell, kSum) || (counts[cell] == 1 && mentions(cell, kStatistic))) return row;
-    if (!mentions(cell, R"(^(nan|n/a|null|none|\W+)$)")) word = word.value_or(row);
-  }
-  const bool follows_numbers = counts.size() == table.rows.size() && word > kLastRows &&
-                               *word + kLastRows >= table.rows.size();
-  return follows_numbers ? word : std::nullopt;
 }
 
 }  // namespace layercast::inline scenario

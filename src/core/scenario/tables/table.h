@@ -61,6 +61,8 @@ struct Table {
   std::string name_of(std::size_t column) const;
   // The words of its heading, and of its cell in the row of units.
   std::string label(std::size_t column) const;
+  // As joined logs do.
+  bool repeats_heading_or_unit(std::size_t row, std::size_t column) const;
   // Whether a title or comment has a cell for each column, as headings would.
   bool may_hide_headings() const;
 
@@ -81,6 +83,8 @@ struct Table {
   std::vector<std::string> headings;  // Empty for a column that has none.
   std::string remarks;                // Titles and comments.
   std::vector<std::size_t> unread;    // At first, all columns that hold anything.
+  // The reader could not tell a neighbour's number from its own, as it can a flag or a count.
+  bool takes_any_number = false;
 
  private:
   static constexpr std::size_t kSampleRows = 1000;
@@ -95,6 +99,8 @@ struct Table {
   void take_headings();
   // Those with more numbers than words, from that row on.
   std::vector<std::size_t> columns_of_values(std::size_t first) const;
+  // Whether the first column counts on by one wherever the width changes.
+  bool numbers_its_rows() const;
   // Each refuses a line that may hold a value of the column elsewhere than it would be read.
   void check_widths(std::size_t column, bool is_by_number) const;
   void check_titles(std::size_t column) const;
@@ -111,9 +117,6 @@ struct Table {
   std::string cells_;      // Each ends in a bar, so that `most` of them can be shown together.
   std::vector<std::uint32_t> starts_;
 };
-
-// By its word, or as a word in the last rows of a column that numbers all other rows.
-std::optional<std::size_t> row_of_a_summary(const Table& table, std::size_t column);
 
 // Each layer's own bytes, one row a segment, and at least one. `names` are the layers' columns.
 std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std::string> names,

@@ -61,6 +61,16 @@ static void refuse_list_of_losses(const Table& table, std::size_t column) {
   }
 }
 
+// Nothing if its words name both fates or neither, or are a sentence.
+static std::optional<bool> says_that_one_is_lost(const std::string& label) {
+  const bool bad =
+      mentions(label, R"(\b(los[st]|miss(ing|ed)?|drop(ped)?|nack|err(or)?|fail(ed)?)\b)");
+  const bool good =
+      mentions(label, R"(\b(received|rcvd|arrived|delivered|decoded|ok|success|ack)\b)");
+  if (bad == good || mentions(label, R"(\d|(\S+\s+){3}\S)")) return std::nullopt;
+  return bad != mentions(label, R"(\b(no|not|free)\b)");
+}
+
 static TraceFile read_packets(Table& table, const TraceOptions& options) {
   const bool has_flags = options.format != TraceFormat::kReceivedSeq;
   const std::size_t column = read_column(table, options, has_flags);
@@ -68,7 +78,7 @@ static TraceFile read_packets(Table& table, const TraceOptions& options) {
   if (!has_flags) keep_rows(table, column, "!");
   if (!has_flags) return read_sequence(table, column, options);
   const bool one_is_lost = options.format == TraceFormat::kOneIsLost;
-  if (table.find(one_is_lost ? "received" : "lost") == column)
+  if (says_that_one_is_lost(table.label(column)) == !one_is_lost)
     table.refuse(table.describe(column) + " says the opposite of the format; use the other");
   TraceFile trace{.column = table.describe(column)};
   std::vector<std::uint8_t>& lost = trace.lost;

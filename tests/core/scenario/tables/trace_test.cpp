@@ -562,6 +562,18 @@ std::string with_a_hole(const std::function<std::string(int row)>& time, int hol
   return text;
 }
 
+TEST_F(Traces, AClockInTicksOfItsOwnShowsMissingRows) {
+  const auto text = [](int hole) {
+    return "ticks " +
+           with_a_hole([](int row) { return fmt::format("{0}.0-{0}.9", 2 * row); }, hole);
+  };
+  TraceOptions options{.format = TraceFormat::kOneIsLost, .column = "lost", .interval_ms = 20};
+  EXPECT_EQ(loss(text(0), options), "0 of 100");
+  EXPECT_THAT(read(text(1), options), HasSubstr("skips 1 row"));
+  options.skips = "ticks time";
+  EXPECT_EQ(read(text(6), options), std::string(100, '0').replace(40, 6, 6, '1'));
+}
+
 TEST_F(Traces, EveryKindOfClockShowsMissingRowsAndItsKeyGivesTheLoss) {
   const std::vector<std::function<std::string(int)>> clocks{
       [](int row) { return fmt::format("{}", (65500 + row) % 65536); },
