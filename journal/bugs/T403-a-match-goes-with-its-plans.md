@@ -13,7 +13,8 @@ To make room, the store deleted the run's key and settings with its plans.
 A record of deletion can cover the plans alone. The rest goes when the run expires.
 
 ## Cost
-The store keeps such a run's settings for longer. A new copy has every outcome, but no plans.
+The store keeps such a run's settings for longer. A new copy has every outcome, but no plans. So it cannot hold what was heard against them,
+and reads `incomplete` with that reason.
 
 ## Test
 `StoreClientTest.ARunOutlastsItsPlans`, and the model in `kept_runs_test.cpp`.

@@ -117,6 +117,9 @@ class Inquest {
     silence.is_final =
         silence.is_final || is_unheard || is_unseen_in(segments.end - 1, host, silence);
     silence.explained = silence.explained.without(unsaved_[host]);
+    silence.follows_a_goodbye = silence.death == Death::kKilled &&
+                                after_its_end.contains(segments.begin) &&
+                                unsaved_[host].shared_with(RangeSet(segments)).empty();
     return silence;
   }
 
@@ -297,20 +300,54 @@ bool LostHosts::are_all_final() const {
   });
 }
 
-bool only_lost_hosts_owe(const ReportStore& store, const RunSettings& settings) {
-  const Holdings holdings = store.holdings(settings.id);
-  const std::vector<Incarnation> records = incarnations_in(store, settings.id);
-  const auto sightings_of = [&](std::uint32_t segment) {
+std::set<std::uint32_t> LostHosts::owing(const SightingsOf& sightings_of) const {
+  std::set<std::uint32_t> hosts;
+  std::map<std::uint32_t, Sightings> seen;
+  const auto is_settled = [&](std::uint32_t host, const Silence& silence) {
+    if (!silence.is_final || !silence.follows_a_goodbye) return false;
+    for (auto at = static_cast<std::uint32_t>(silence.segments.begin); at < silence.segments.end;
+         ++at) {
+      if (!seen.contains(at)) seen.emplace(at, sightings_of(at));
+      if (!silence.explained.contains(at) && is_seen(host, silence.death, seen.at(at)))
+        return false;
+    }
+    return true;
+  };
+  for (const auto& [host, silences] : silences_) {
+    if (!std::ranges::all_of(silences, std::bind_front(is_settled, host))) hosts.insert(host);
+  }
+  return hosts;
+}
+
+namespace {
+
+LostHosts::SightingsOf sightings_in(const ReportStore& store, RunId run) {
+  return [&store, run](std::uint32_t segment) {
     Sightings seen;
-    for (const Report& report : store.of_segment(settings.id, segment)) {
+    for (const Report& report : store.of_segment(run, segment)) {
       const auto content = unseal(report);
       if (const auto* batch = std::get_if<Batch>(&content)) seen.add(*batch);
       if (const auto* record = std::get_if<SendRecord>(&content)) seen.add(*record);
     }
     return seen;
   };
+}
+
+LostHosts lost_hosts_in(const ReportStore& store, const RunSettings& settings) {
+  const Holdings holdings = store.holdings(settings.id);
+  const std::vector<Incarnation> records = incarnations_in(store, settings.id);
   const std::vector<Gaps> gaps = find_gaps(settings, holdings, records);
-  return LostHosts(settings, holdings, records, gaps, sightings_of).are_all_final();
+  return {settings, holdings, records, gaps, sightings_in(store, settings.id)};
+}
+
+}  // namespace
+
+bool only_lost_hosts_owe(const ReportStore& store, const RunSettings& settings) {
+  return lost_hosts_in(store, settings).are_all_final();
+}
+
+std::set<std::uint32_t> hosts_that_owe(const ReportStore& store, const RunSettings& settings) {
+  return lost_hosts_in(store, settings).owing(sightings_in(store, settings.id));
 }
 
 }  // namespace layercast::inline results

@@ -27,6 +27,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -50,6 +51,8 @@ struct Silence {
   RangeSet unfed;
   // No report of them is to be expected.
   bool is_final = false;
+  // It begins just where a process that said goodbye ended, and no parent knows of a later batch.
+  bool follows_a_goodbye = false;
 };
 
 class LostHosts {
@@ -69,11 +72,16 @@ class LostHosts {
   // No host is still expected to report.
   bool are_all_final() const;
 
+  // Those whose disks may hold reports that are lacking. A host holds none of the time after its
+  // goodbye, unless a successor was seen. It asks about each segment of such a time.
+  std::set<std::uint32_t> owing(const SightingsOf& sightings_of) const;
+
  private:
   std::map<std::uint32_t, std::vector<Silence>> silences_;  // By host.
 };
 
-// The same, of a store.
+// The last two, of a store.
 bool only_lost_hosts_owe(const ReportStore& store, const RunSettings& settings);
+std::set<std::uint32_t> hosts_that_owe(const ReportStore& store, const RunSettings& settings);
 
 }  // namespace layercast::inline results

@@ -61,16 +61,15 @@ class Patience {
 // What a directory's files are found to hold when every report and plan in them is read.
 struct ReadBack {
   std::set<std::uint32_t> hosts_owing;
+  bool has_a_towers_last_word = false;
   bool reaches_the_end = false;
 };
 
 std::optional<ReadBack> read_back(const RunDirectory& run) {
   if (!run.verified_plans() || !run.has_sound_outcomes()) return std::nullopt;
   const ReportStore reports(run.outcomes_file(), ReportStore::Access::kReadOnly);
-  ReadBack found;
-  for (const auto& [host, segments] : unreported_segments(reports, run.settings())) {
-    found.hosts_owing.insert(host);
-  }
+  ReadBack found{.hosts_owing = hosts_that_owe(reports, run.settings()),
+                 .has_a_towers_last_word = has_last_word_of_a_tower(reports, run.settings())};
   for (const auto& [writer, segments] : reports.holdings(run.settings().id)) {
     found.reaches_the_end |=
         writer.first < kFirstTowerWriter && segments.contains(run.settings().scenario.segments - 1);
@@ -123,7 +122,9 @@ std::optional<std::string> note_copy(const RunDirectory& run, const Copy& copy,
   const std::set<std::uint32_t> written_off = run.written_off();
   const bool is_given_up =
       has_all && !written_off.empty() && std::ranges::includes(written_off, found->hosts_owing);
-  if (has_plans && ((copy.whole && found->hosts_owing.empty()) || is_given_up)) {
+  const bool is_whole =
+      found->hosts_owing.empty() && (copy.whole || (has_all && found->has_a_towers_last_word));
+  if (has_plans && (is_whole || is_given_up)) {
     if (is_stored) store.note_collected(*stored, kDeclaring);
     store.note_whole(id, kDeclaring);
     let_collectors_forget(expired(store.whole_runs(kDeclaring)), cluster);
