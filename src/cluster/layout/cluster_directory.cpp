@@ -115,7 +115,7 @@ void ClusterDirectory::relocate(const Node& node, const Location& location) {
   Node& own = *std::ranges::find(layout_.nodes, node);
   own.address = location.address;
   own.first_port = location.first_port;
-  validate(layout_);
+  validate_place(own);
 }
 
 ClusterDirectory ClusterDirectory::create(const Path& path, const Layout& layout) {

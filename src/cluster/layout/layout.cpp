@@ -21,18 +21,6 @@ void validate_count(const Layout& layout, RoleKind role, std::size_t least, std:
   throw BadInput(fmt::format("a cluster needs {} {}s, not {}", wanted, name_of(role), count));
 }
 
-void validate_place(const Node& node) {
-  const bool in_pool = node.role == RoleKind::kHost && node.address.empty();
-  if (!in_pool && kind_of_address(node.address) == AddressKind::kMalformed) {
-    throw BadInput(fmt::format("the address of {}, \"{}\", is not a host name or an IP address",
-                               node.name(), node.address));
-  }
-  constexpr int kLastFirstPort = std::numeric_limits<std::uint16_t>::max() - kPortsPerNode + 1;
-  if (node.first_port == 0 || node.first_port > kLastFirstPort) {
-    throw BadInput(fmt::format("the port of {} must be from 1 to {}", node.name(), kLastFirstPort));
-  }
-}
-
 void refuse_shared_ports(std::vector<Node> nodes) {
   std::erase_if(nodes, [](const Node& node) { return node.address.empty(); });
   for (Node& node : nodes) node.address = canonical_address(node.address);
@@ -64,6 +52,18 @@ std::vector<Node> Layout::with_role(RoleKind role) const {
 const Node* Layout::find(std::string_view name) const {
   const auto found = std::ranges::find(nodes, name, &Node::name);
   return found == nodes.end() ? nullptr : &*found;
+}
+
+void validate_place(const Node& node) {
+  const bool in_pool = node.role == RoleKind::kHost && node.address.empty();
+  if (!in_pool && kind_of_address(node.address) == AddressKind::kMalformed) {
+    throw BadInput(fmt::format("the address of {}, \"{}\", is not a host name or an IP address",
+                               node.name(), node.address));
+  }
+  constexpr int kLastFirstPort = std::numeric_limits<std::uint16_t>::max() - kPortsPerNode + 1;
+  if (node.first_port == 0 || node.first_port > kLastFirstPort) {
+    throw BadInput(fmt::format("the port of {} must be from 1 to {}", node.name(), kLastFirstPort));
+  }
 }
 
 void validate(const Layout& layout) {

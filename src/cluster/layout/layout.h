@@ -82,6 +82,8 @@ struct Layout {
 // Throws BadInput unless each role has the right number of nodes, every address is well formed,
 // and no two nodes share a port.
 void validate(const Layout& layout);
+// The same of its address and ports alone.
+void validate_place(const Node& node);
 
 // A node at a loopback address listens there alone. Any other listens on every interface.
 std::string listen_address(const Node& node);
@@ -103,7 +105,8 @@ class ClusterDirectory {
 
   const Path& path() const { return path_; }
   const Layout& layout() const { return layout_; }
-  // For this process alone. Throws BadInput unless the layout stays valid.
+  // For this process alone. Throws BadInput unless that is well formed. It may be where the layout
+  // has another node, which may have moved too.
   void relocate(const Node& node, const Location& location);
   // Throws BadInput if they are not there. A machine needs only the keys of its own nodes.
   Keys keys_of(const std::string& name) const;

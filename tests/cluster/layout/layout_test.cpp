@@ -177,5 +177,15 @@ TEST(LoopbackLayout, SaysWhenThePortsRunOut) {
               ThrowsMessage<MachineFailure>(HasSubstr("free ports")));
 }
 
+TEST(ClusterDirectory, LetsANodeMoveToWhereAnotherIsListed) {
+  const TemporaryDirectory directory;
+  ClusterDirectory cluster = ClusterDirectory::create(directory / "cluster", venue());
+  const Node& collector = *cluster.layout().find("collector-1");
+  const Location left = cluster.layout().find("tower-1")->location();
+  cluster.relocate(collector, left);
+  EXPECT_EQ(collector.location(), left);
+  EXPECT_THROW(cluster.relocate(collector, {"no address", 7400}), BadInput);
+}
+
 }  // namespace
 }  // namespace layercast
