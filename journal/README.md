@@ -39,6 +39,7 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [Replay by time](replay-by-time.md) | One rule for missing rows, in place of a guess for each kind of clock |
 | [Planning by the law](planning-by-the-law.md) | The shuffled code at the smallest budget, its sturdy grade, and phones that share a draw |
 | [One estimator](one-estimator.md) | One certificate for runs of any sizes, and what stayed apart |
+| [One share](one-share.md) | One evaluator for risks, headrooms and seats where sizes vary |
 | [One search](one-search.md) | One search for every budget, offer and rival, and why the planner did not shrink |
 | [Threads](thread-pool.md) | One pool for loops that nest under locks |
 | [Prices](planner-prices.md) | Planning a whole match with one cost, one profile and one certificate |

@@ -10,6 +10,7 @@
 #include "cli/table.h"
 #include "core/planner/problem.h"
 #include "core/planner/video/ladder.h"
+#include "core/scenario/limits.h"
 #include "core/scenario/wording.h"
 #include "results/export/json.h"
 #include "video/import.h"
@@ -36,7 +37,20 @@ std::string encoder_options(std::uint32_t whole, std::uint32_t container,
   return fmt::format("-maxrate {} -bufsize {}", bits_text(rate), bits_text(buffer));
 }
 
-void print_ladder(const Scenario& scenario, const LayerSizes& container) {
+// A whole video that has no files yet may get them from `import`.
+LayerSizes with_room_for_import(const Scenario& given, LayerSizes container) {
+  for (std::size_t layer = 0; layer < container.size(); ++layer) {
+    const std::size_t stream = given.video.stream_of(layer);
+    const Ladder ladder = given.video.ladder(stream);
+    if (given.video.streams[stream].files.empty() && (ladder.renditions || ladder.layers() == 1))
+      container[layer] = ample_container_bytes(given.segment_ms);
+  }
+  return container;
+}
+
+void print_ladder(const Scenario& scenario, const Scenario& given) {
+  const LayerSizes measured = container_bytes(given.video);
+  const LayerSizes container = with_room_for_import(given, measured);
   const LayerSizes& sizes = scenario.video.sizes.front();
   const Video& video = scenario.video;
   const std::vector<double> kbps = scenario.layer_kbps();
@@ -63,7 +77,12 @@ void print_ladder(const Scenario& scenario, const LayerSizes& container) {
       "more:\n`layercast plan` gives the risk that is left.\n"
       "x264 and x265 keep to these options. libvpx does not, so check any other encoder's "
       "sizes.\n");
-  if (std::ranges::max(container) > 0) {
+  if (container != measured) {
+    fmt::print(
+        "They leave {} bytes for the container that `import` adds. Give x265 -x265-params info=0,\n"
+        "or its settings take over 2,000 more in each segment.\n",
+        fmt::join(container, " / "));
+  } else if (std::ranges::max(container) > 0) {
     fmt::print("They leave {} bytes for the container, as in the first segment.\n",
                fmt::join(container, " / "));
   }
@@ -73,6 +92,20 @@ void print_ladder(const Scenario& scenario, const LayerSizes& container) {
     fmt::print("Nobody is promised {} {}, so these bitrates leave no slots for it.\n", video.noun(),
                layer_label(video, layer));
   }
+}
+
+// There it is not the budget that ends the ladder.
+void refuse_at_the_limit(const Scenario& scenario) {
+  if (std::ranges::max(scenario.video.sizes.front()) < most_layer_bytes(scenario)) return;
+  const std::string cure =
+      scenario.modes.size() > 1
+          ? "leave out the mode " +
+                in_quotes(std::ranges::min(scenario.modes, {}, &Mode::packet_bytes).name)
+          : "use larger packets";
+  throw BadInput(fmt::format(
+      "the budget still carries layer_kbps = [{}], where a layer reaches the limit of {}; {}, or "
+      "use shorter segments",
+      fmt::join(scenario.layer_kbps(), ", "), counted(kMaxLayerPackets, "packet"), cure));
 }
 
 class LadderCommand : public Command {
@@ -98,6 +131,7 @@ class LadderCommand : public Command {
     const std::optional<LayerSizes> highest = highest_ladder(scenario);
     if (highest) {
       sizes = *highest;
+      refuse_at_the_limit(scenario);
     } else {
       announce(fmt::format("{}: a budget of {} keeps the promises at no bitrate.", scenario.name,
                            counted(scenario.budget, "slot")));
@@ -109,7 +143,7 @@ class LadderCommand : public Command {
                       {"layer_bytes", or_null(highest)}};
       fmt::print("{}\n", json_text(json));
     } else if (highest) {
-      print_ladder(scenario, container_bytes(given.video));
+      print_ladder(scenario, given);
     }
     return highest ? ExitStatus::kSuccess : ExitStatus::kBudgetTooSmall;
   }

@@ -168,8 +168,11 @@ void print_plan_json(const PlanReport& report) {
   }
   if (report.alternatives) json["would_fit"] = alternatives_json(*report.alternatives);
   if (report.alternatives && scenario.carrier && scenario.carrier->is_standard) {
-    json["would_fit"].update(
-        {{"subframes", or_null(report.larger.subframes)}, {"mhz", or_null(report.larger.mhz)}});
+    const auto offers = [](const LargerCarrier& larger) {
+      return Json{{"subframes", or_null(larger.subframes)}, {"mhz", or_null(larger.mhz)}};
+    };
+    json["would_fit"].update(offers(report.larger.has_budget ? LargerCarrier() : report.larger));
+    if (report.larger.has_budget) json["would_fit"]["without_budget"] = offers(report.larger);
   }
   for (std::size_t layer = 0; layer < report.seat_shares.size(); ++layer)
     json["layers"][layer]["seat_share"] = report.seat_shares[layer];

@@ -24,4 +24,11 @@ ImportedVideo import_video(const std::vector<Path>& inputs, std::uint32_t segmen
 // container and the codec's headers. All 0 for any other video.
 LayerSizes container_bytes(const Video& video);
 
+// Room for the same before there is a file: MP4's boxes, and its index of 60 frames a second.
+inline std::uint32_t ample_container_bytes(std::uint32_t segment_ms) {
+  constexpr std::uint32_t kBoxes = 1100;
+  constexpr std::uint32_t kIndexEachSecond = 60 * 12;
+  return kBoxes + kIndexEachSecond * segment_ms / 1000;
+}
+
 }  // namespace layercast::inline real_video

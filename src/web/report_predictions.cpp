@@ -58,7 +58,13 @@ Json sinr_curve_json(const Scenario& scenario, const Group& group, const SeatMap
 // The page reads 0 as no headroom at all.
 Json headroom_json(const Group& group, const Headroom& room) {
   const LossModel own{group.loss.process};
-  return {{"loss_now", {mean_loss(own, 0), mean_loss(own, group.coverage)}},
+  LossRange now{mean_loss(own, 0), mean_loss(own, group.coverage)};
+  for (const ModeLoss& mode : group.loss.modes) {
+    if (!mode.trace || !std::holds_alternative<TraceReplay>(own.process)) continue;
+    now = {std::min(now.best, mean_loss({*mode.trace}, 0)),
+           std::max(now.worst, mean_loss({*mode.trace}, group.coverage))};
+  }
+  return {{"loss_now", {now.best, now.worst}},
           {"loss", room.no_loss_will_do ? Json(0) : or_null(room.loss)},
           {"fades", room.no_fades_will_do ? Json(0) : or_null(room.fades)},
           {"burst_ms", or_null(room.burst_ms)},

@@ -16,11 +16,6 @@ OPEN = {
     "S321",
     "S410",
     "S462",
-    "V40",
-    "V42",
-    "V43",
-    "V44",
-    "V46",
 }
 
 # Bugs that were found twice: the later ID, and the first.

@@ -24,6 +24,31 @@ double either(double one, double other) { return one + other * (1 - one); }
 
 }  // namespace
 
+void StackedLoss::add(LossRange range) {
+  if (range.best > 0 || range.worst > 0) ranges_.push_back(range);
+}
+
+void StackedLoss::add(const StackedLoss& more) {
+  ranges_.insert(ranges_.end(), more.ranges_.begin(), more.ranges_.end());
+}
+
+void StackedLoss::narrow(double from, double to) {
+  for (LossRange& range : ranges_) range.narrow(from, to);
+}
+
+double StackedLoss::at(double placement) const {
+  double loss = 0;
+  for (const LossRange range : ranges_) loss = either(loss, range.at(placement));
+  return loss;
+}
+
+LossRange StackedLoss::ends() const {
+  LossRange both;
+  for (const LossRange range : ranges_)
+    both = {either(both.best, range.best), either(both.worst, range.worst)};
+  return both;
+}
+
 std::size_t TraceReplay::index_at(double placement) const {
   const auto spot = static_cast<std::size_t>(placement * static_cast<double>(spots.size()));
   return std::min(spot, spots.size() - 1);
@@ -71,11 +96,24 @@ double mean_loss(const LossModel& model, double placement) {
 
 LossRange loss_range(const LossModel& model) { return {mean_loss(model, 0), mean_loss(model, 1)}; }
 
+LossModel with_ranges_between(LossModel model, double from, double to) {
+  std::visit(
+      [&](auto& process) {
+        if constexpr (requires { process.loss; }) process.loss.narrow(from, to);
+      },
+      model.process);
+  model.extra.narrow(from, to);
+  for (ModeLoss& mode : model.modes) mode.extra.narrow(from, to);
+  return model;
+}
+
 LossModel without_bursts(const LossModel& model) {
-  // Losses are not linear in the SINR, so no range can stand for them.
+  // Losses are not linear in the SINR, nor in stacked ranges, so no range can stand for them.
   LossModel rest = model;
   rest.radio.reset();
+  rest.extra = {};
   LossModel plain{IndependentLoss{loss_range(rest)}, model.corrupt};
+  plain.extra = model.extra;
   plain.radio = model.radio;
   if (plain.radio) plain.radio->is_independent = true;
   plain.modes = model.modes;
@@ -86,7 +124,8 @@ LossModel without_bursts(const LossModel& model) {
   // The modes have no process in common, so each takes all of its loss as extra.
   plain.process = IndependentLoss{};
   for (std::size_t mode = 0; mode < model.modes.size(); ++mode) {
-    plain.modes[mode] = {loss_range(in_mode(model, mode))};
+    plain.modes[mode] = {};
+    plain.modes[mode].extra.add(loss_range(in_mode(model, mode)));
   }
   return plain;
 }

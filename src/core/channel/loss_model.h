@@ -18,6 +18,25 @@ struct LossRange {
   double worst = 0;
 
   double at(double placement) const { return best + (worst - best) * placement; }
+  void narrow(double from, double to) { *this = {at(from), at(to)}; }
+};
+
+// Independent losses on top of each other. A phone has one placement in all of their ranges, and
+// what it loses to them together is no straight line between the best phone and the worst.
+class StackedLoss {
+ public:
+  StackedLoss() = default;
+  StackedLoss(double best, double worst) { add(LossRange{best, worst}); }
+
+  void add(LossRange range);
+  void add(const StackedLoss& more);
+  void narrow(double from, double to);
+  double at(double placement) const;
+  // Of the best phone and the worst. A single range comes back to the last bit.
+  LossRange ends() const;
+
+ private:
+  std::vector<LossRange> ranges_;
 };
 
 struct IndependentLoss {
@@ -70,7 +89,7 @@ struct SharedFades {
 
 // What a transmission mode changes in a group's channel.
 struct ModeLoss {
-  LossRange extra;
+  StackedLoss extra;
   // Stands in for the group's own process.
   std::optional<TraceReplay> trace;
 };
@@ -83,7 +102,7 @@ struct LossModel {
   std::optional<SharedFades> group_fades;
   std::optional<SharedFades> cell_fades;
   // Independent loss on top.
-  LossRange extra;
+  StackedLoss extra;
   // Empty, or one for each of the scenario's modes. They take effect through in_mode().
   std::vector<ModeLoss> modes;
   // Never beside a trace.
@@ -106,6 +125,9 @@ double mean_loss(const LossModel& model, double placement);
 
 // The mean losses of the group's best and worst phones.
 LossRange loss_range(const LossModel& model);
+
+// With each range of losses cut down to what it has between these placements.
+LossModel with_ranges_between(LossModel model, double from, double to);
 
 // The same mean losses and corruption, without any bursts.
 LossModel without_bursts(const LossModel& model);

@@ -106,7 +106,7 @@ void CrowdChannel::draw_own_losses(const Source& source, std::uint32_t phone, do
   const Random random(Stream::kLosses, {scenario_.seed, phone, source.number});
   sampler_.draw(model.process, place, random, segment_, lost);
   if (model.radio) add_radio_losses(*model.radio, phone, place, lost);
-  if (model.modes.empty() && model.extra.worst == 0) return;
+  if (model.modes.empty() && model.extra.at(1) == 0) return;
   replay_mode_traces(model, random, place, lost);
   add_extra_losses(model,
                    Random(Stream::kModeLosses, {scenario_.seed, phone, source.number, segment_}),
@@ -134,7 +134,7 @@ void CrowdChannel::replay_mode_traces(const LossModel& model, const Random& rand
 void CrowdChannel::add_extra_losses(const LossModel& model, const Random& random, double place,
                                     SlotWords lost) const {
   for (std::size_t word = 0; word < lost.size(); ++word) {
-    const auto add_in = [&](std::uint64_t slots, const LossRange& extra) {
+    const auto add_in = [&](std::uint64_t slots, const StackedLoss& extra) {
       Random stream = random.fork(word);
       lost[word] |= pick_slots(stream, slots & ~lost[word], extra.at(place));
     };

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "core/coding/encoder.h"
+#include "core/planner/evaluation/event_edge.h"
 #include "core/planner/run/event_timeline.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/video/cap_choice.h"
-#include "core/scenario/moves.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -28,31 +28,14 @@ Plan plan_with(const Planner& planner, RunId run, std::uint32_t segment,
             .predicted = planner.memory_for(segment).decision().successes_when_sent};
   for (std::size_t group = 0; group < scenario.groups.size(); ++group) {
     const Group& its = scenario.groups[group];
-    if (scenario.ladder_of(its).highest_sent(plan.allocation) < its.target_layer)
-      plan.predicted[group] = 0;
+    auto& share = plan.predicted[group];
+    share = scenario.ladder_of(its).highest_sent(plan.allocation) < its.target_layer
+                ? 0
+                : success_at_event_edge(scenario, segment, plan.allocation, group, share);
   }
   for (const Mode& mode : scenario.modes) plan.mode_bytes.push_back(mode.packet_bytes);
   plan.contents = contents_of(plan, layers);
   return plan;
-}
-
-// Each part of the run serves the phones of its own segments.
-void share_out_the_crowd(const Planner& planner) {
-  const auto phones = [whole = std::make_shared<const Scenario>(planner.memory().given())](
-                          std::size_t group, std::uint32_t segment) {
-    return phone_segments(*whole, whole->groups[group], Range::only(segment));
-  };
-  RangeSet struck;
-  for (const EventPlan& plan : planner.event_plans()) {
-    struck.add(plan.segments);
-    plan.planner->memory().serve_only(
-        [phones, numbers = plan.numbers()](std::size_t group, std::uint32_t row) {
-          return row < numbers.size() ? phones(group, numbers[row]) : 0;
-        });
-  }
-  planner.memory().serve_only([phones, struck](std::size_t group, std::uint32_t segment) {
-    return struck.contains(segment) ? 0 : phones(group, segment);
-  });
 }
 
 }  // namespace
@@ -82,7 +65,6 @@ void Planner::join(const Scenario& scenario, std::string_view hint) {
     event_plans_.push_back(
         {struck, std::make_shared<const Planner>(under_events(scenario, struck), its_hint)});
   }
-  if (!all.empty() && !scenario.moves.empty()) share_out_the_crowd(*this);
 }
 
 Planner::Memory& Planner::memory_for(std::uint32_t segment) const {

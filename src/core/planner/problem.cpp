@@ -7,6 +7,7 @@
 
 #include "core/base/bytes.h"
 #include "core/scenario/limits.h"
+#include "core/scenario/moves.h"
 #include "core/scenario/source.h"
 
 namespace layercast::inline planner {
@@ -26,6 +27,19 @@ bool any_own_chain(const Scenario& scenario, const auto& is_so) {
     const std::optional<TwoStateChain>& own = channel.chains.front();
     return own && !own->is_memoryless() && is_so(*own);
   });
+}
+
+std::vector<std::vector<std::uint32_t>> segments_of(const Scenario& scenario,
+                                                    std::span<const SizeClass> classes) {
+  std::map<LayerSizes, std::size_t> indices;
+  for (const SizeClass& each : classes) indices.emplace(each.sizes, indices.size());
+  std::vector<std::vector<std::uint32_t>> segments(classes.size());
+  const RangeSet planned = scenario.planned_segments();
+  for (const Range range : planned.ranges()) {
+    for (std::uint32_t segment = range.begin; segment < range.end; ++segment)
+      segments[indices.at(layer_sizes(scenario, segment))].push_back(segment);
+  }
+  return segments;
 }
 
 std::vector<std::uint8_t> modes_of(const Scenario& scenario, std::size_t layer) {
@@ -62,13 +76,24 @@ std::vector<Promise> promises_of(const Scenario& scenario, Protect protect) {
 std::vector<SizeClass> size_classes(const Scenario& scenario) {
   std::vector<SizeClass> classes;
   std::map<LayerSizes, std::size_t> known;
-  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
-    const auto [place, is_new] = known.try_emplace(layer_sizes(scenario, segment), classes.size());
-    if (is_new) classes.push_back({place->first, 0, segment});
-    ++classes[place->second].share;
+  const RangeSet planned = scenario.planned_segments();
+  for (const Range range : planned.ranges()) {
+    for (std::uint32_t segment = range.begin; segment < range.end; ++segment) {
+      const auto [place, is_new] =
+          known.try_emplace(layer_sizes(scenario, segment), classes.size());
+      if (is_new) classes.push_back({place->first, 0, segment});
+      ++classes[place->second].share;
+    }
   }
-  for (SizeClass& each : classes) each.share /= scenario.segments;
+  for (SizeClass& each : classes) each.share /= static_cast<double>(planned.count());
   return classes;
+}
+
+Attendance attendance_in(const Scenario& scenario, RangeSet segments) {
+  if (scenario.moves.empty() && segments.count() == scenario.planned_segments().count()) return {};
+  return [&scenario, served = std::move(segments)](const Group& group, std::uint32_t segment) {
+    return served.contains(segment) ? phone_segments(scenario, group, Range::only(segment)) : 0;
+  };
 }
 
 Scenario Restriction::applied_to(Scenario scenario) const {
@@ -94,6 +119,25 @@ Problem::Problem(const Scenario& scenario)
   for (const Ladder& ladder : ladders_) lowest_targets_.push_back(ladder.end);
   for (const Promise& promise : promises_)
     lowest_targets_[promise.stream] = std::min(lowest_targets_[promise.stream], promise.end);
+}
+
+std::span<const std::vector<std::uint32_t>> Problem::segments_by_class() const {
+  return segments_.get([&] { return segments_of(*scenario_, classes_); });
+}
+
+std::vector<SizeClass> Problem::classes_met_by(const Attendance& attendance,
+                                               const Group& group) const {
+  if (!attendance || classes_.size() == 1) return classes_;
+  std::vector<SizeClass> met = classes_;
+  double all = 0;
+  for (std::size_t index = 0; const std::vector<std::uint32_t>& segments : segments_by_class()) {
+    double outcomes = 0;
+    for (const std::uint32_t segment : segments) outcomes += attendance(group, segment);
+    all += met[index++].share = outcomes;
+  }
+  if (all == 0) return classes_;
+  for (SizeClass& each : met) each.share /= all;
+  return met;
 }
 
 struct Problem::Restricted {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -10,12 +11,19 @@
 #include <vector>
 
 #include "core/planner/evaluation/phone_sets.h"
+#include "core/planner/made_once.h"
 #include "core/scenario/scenario.h"
 
 namespace layercast::inline planner {
 
 // Some phones of a group must get the layers from `first` up to, but not including, `end`.
 struct Promise {
+  // Of the last of its phones.
+  double mean_loss() const {
+    const PhoneModel& phone = phones.back().phone;
+    return channel::mean_loss(*phone.loss, phone.placement);
+  }
+
   bool needs(std::size_t layer) const { return first <= layer && layer < end; }
 
   std::size_t group = 0;
@@ -34,8 +42,14 @@ struct SizeClass {
   std::uint32_t segment = 0;
 };
 
-// Each different size that the run has, in the order in which they first come.
+// Each different size that is planned for, in the order in which they first come.
 std::vector<SizeClass> size_classes(const Scenario& scenario);
+
+// The phones of a group that a run serves in one of its segments. Empty if that never changes.
+using Attendance = std::function<double(const Group& group, std::uint32_t segment)>;
+
+// By the scenario's moves, and nobody outside these segments. It refers to the scenario.
+Attendance attendance_in(const Scenario& scenario, RangeSet segments);
 
 // By rising group.
 std::vector<Promise> promises_of(const Scenario& scenario, Protect protect);
@@ -69,6 +83,10 @@ class Problem {
   std::size_t stream_of(std::size_t layer) const { return streams_[layer]; }
   std::span<const Promise> promises() const { return promises_; }
   std::span<const SizeClass> classes() const { return classes_; }
+  // For each class, by their numbers in the run.
+  std::span<const std::vector<std::uint32_t>> segments_by_class() const;
+  // The classes, with their shares of that group's outcomes.
+  std::vector<SizeClass> classes_met_by(const Attendance& attendance, const Group& group) const;
   // Rounded up, so that no layer is empty that some segment has.
   const LayerSizes& mean_sizes() const { return mean_sizes_; }
   std::size_t layers() const { return mean_sizes_.size(); }
@@ -109,6 +127,7 @@ class Problem {
   // For each stream, as a number in the plan.
   std::vector<std::size_t> lowest_targets_;
   Restriction restriction_;
+  mutable MadeOnce<std::vector<std::vector<std::uint32_t>>> segments_;
   mutable std::mutex mutex_;
   mutable std::map<Restriction, std::shared_ptr<Restricted>> restricted_;
   mutable std::map<std::vector<std::uint32_t>, std::shared_ptr<Restricted>> on_bearers_;

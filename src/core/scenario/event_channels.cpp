@@ -4,15 +4,12 @@
 #include <map>
 
 #include "core/channel/two_state_chain.h"
+#include "core/scenario/moves.h"
 
 namespace layercast::inline scenario {
 namespace {
 
 double either(double one, double other) { return one + other * (1 - one); }
-
-LossRange either(LossRange one, LossRange other) {
-  return {either(one.best, other.best), either(one.worst, other.worst)};
-}
 
 bool has_shared_fades(const LossModel& model) { return model.group_fades || model.cell_fades; }
 
@@ -32,7 +29,7 @@ class Overlay {
     LossProcess worst = more.process;
     for (std::size_t mode = 0; mode < more.modes.size(); ++mode) {
       const auto& [extra, trace] = more.modes[mode];
-      sum_.modes[mode].extra = either(sum_.modes[mode].extra, extra);
+      sum_.modes[mode].extra.add(extra);
       is_bound_ &= !trace;
       if (trace && loss_of(*trace) > loss_of(worst)) worst = *trace;
     }
@@ -43,13 +40,17 @@ class Overlay {
   bool is_bound() const { return is_bound_; }
   const LossProcess* measured() const { return measured_; }
 
-  std::vector<double> demands() const {
+  std::vector<double> fades_ms() const {
     const auto* bursts = std::get_if<TimedBursts>(&sum_.process);
-    std::vector<double> demands{loss_of(sum_.process), bursts != nullptr ? bursts->burst_ms : 0,
-                                sum_.extra.at(coverage_), sum_.corrupt};
-    for (const auto& fades : {sum_.group_fades, sum_.cell_fades}) {
-      demands.insert(demands.end(), {fades ? fades->loss : 0, fades ? fades->burst_ms : 0});
-    }
+    return {bursts != nullptr ? bursts->burst_ms : 0,
+            sum_.group_fades.value_or(SharedFades()).burst_ms,
+            sum_.cell_fades.value_or(SharedFades()).burst_ms};
+  }
+
+  std::vector<double> demands() const {
+    std::vector<double> demands{
+        loss_of(sum_.process), sum_.group_fades.value_or(SharedFades()).loss,
+        sum_.cell_fades.value_or(SharedFades()).loss, sum_.extra.at(coverage_), sum_.corrupt};
     for (const ModeLoss& mode : sum_.modes) demands.push_back(mode.extra.at(coverage_));
     if (measured_ != nullptr) demands.push_back(coverage_);
     return demands;
@@ -100,8 +101,8 @@ class Overlay {
   }
 
   void add_independent(LossRange loss) {
-    if (sum_.modes.empty()) sum_.extra = either(sum_.extra, loss);
-    for (ModeLoss& mode : sum_.modes) mode.extra = either(mode.extra, loss);
+    if (sum_.modes.empty()) sum_.extra.add(loss);
+    for (ModeLoss& mode : sum_.modes) mode.extra.add(loss);
   }
 
   // Fades that have to share a place take the longer memory of the two.
@@ -136,8 +137,10 @@ std::multimap<double, std::size_t> events_on(const Scenario& scenario, std::size
     events.emplace(event.at_s, index);
     struck.add(segments);
   }
-  const double margin = (scenario.plan_for - scenario.promise) * scenario.segments;
-  if ((static_cast<double>(struck.count()) <= margin) != brief) events.clear();
+  const double margin = scenario.plan_for - scenario.promise;
+  const bool is_covered = static_cast<double>(struck.count()) <= margin * scenario.segments &&
+                          share_of_outcomes(scenario, scenario.groups[group], struck) <= margin;
+  if (is_covered != brief) events.clear();
   return events;
 }
 
@@ -178,6 +181,7 @@ EventChannel channel_of(const Scenario& scenario, std::size_t group,
           overlay.sum(),
           shared,
           demands,
+          overlay.fades_ms(),
           overlay.measured(),
           scenario.groups[group].stream,
           overlay.is_bound()};
@@ -190,6 +194,9 @@ Range segments_during(const Scenario& scenario, const ChannelEvent& event) {
 }
 
 bool EventChannel::covers(const EventChannel& other) const {
+  for (std::size_t part = 0; part < fades_ms.size(); ++part) {
+    if (other.demands[part] > 0 && fades_ms[part] != other.fades_ms[part]) return false;
+  }
   return measured == other.measured && stream == other.stream &&
          std::ranges::equal(demands, other.demands, std::greater_equal{});
 }

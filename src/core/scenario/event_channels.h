@@ -22,9 +22,10 @@ struct EventChannel {
   LossModel loss;
   // Whether any of its fades really strike many phones at once.
   bool has_shared_fades = false;
-  // The target, and the loss and the fades of each part of `loss`. Each is harder when it is
-  // larger.
+  // The loss of each part of `loss`, and the target. Each is harder when it is larger.
   std::vector<double> demands;
+  // Of the first parts. Longer fades take more packets but are rarer, so no length covers another.
+  std::vector<double> fades_ms;
   // The scenario's own, if `loss` has a process or traces that those figures do not describe.
   const LossProcess* measured = nullptr;
   std::size_t stream = 0;

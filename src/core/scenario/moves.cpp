@@ -58,6 +58,14 @@ double mean_phones(const Scenario& scenario, const Group& group) {
   return phone_segments(scenario, group, {0, scenario.segments}) / scenario.segments;
 }
 
+double share_of_outcomes(const Scenario& scenario, const Group& group, const RangeSet& segments) {
+  const double all = phone_segments(scenario, group, {0, scenario.segments});
+  if (all < 1) return static_cast<double>(segments.count()) / scenario.segments;
+  double some = 0;
+  for (const Range range : segments.ranges()) some += phone_segments(scenario, group, range);
+  return some / all;
+}
+
 double effective_segments(const Scenario& scenario, const Group& group) {
   std::map<std::uint64_t, double> changes{{scenario.segments, 0}};
   for (const CrowdMove& move : scenario.moves) {

@@ -17,6 +17,8 @@ Range segments_during(const Scenario& scenario, const CrowdMove& move);
 // the run.
 double phone_segments(const Scenario& scenario, const Group& group, Range segments);
 double mean_phones(const Scenario& scenario, const Group& group);
+// Of all the group's outcomes, in these segments. By time, if it never has a phone.
+double share_of_outcomes(const Scenario& scenario, const Group& group, const RangeSet& segments);
 
 // How many segments of equal weight would be as good a sample as the run's, which each weigh by the
 // group's phones at that time: Kish's effective size.

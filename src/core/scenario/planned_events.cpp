@@ -25,6 +25,17 @@ std::vector<EventChannel> channels_under(const Scenario& scenario, const StruckS
   return channels;
 }
 
+std::uint32_t segments_on_traces(const Scenario& scenario, std::size_t group) {
+  RangeSet segments;
+  for (const ChannelEvent& event : scenario.events) {
+    const LossModel& loss = event.assumed ? *event.assumed : event.loss;
+    if (event.planned && std::ranges::count(event.groups, group) > 0 &&
+        std::holds_alternative<TraceReplay>(loss.process))
+      segments.add(segments_during(scenario, event));
+  }
+  return segments.count();
+}
+
 }  // namespace
 
 std::vector<std::uint32_t> StruckSegments::numbers() const {
@@ -87,6 +98,7 @@ Scenario under_events(const Scenario& scenario, const StruckSegments& struck) {
   for (const EventChannel& channel : channels_under(scenario, struck)) {
     during.groups[channel.group].loss = channel.loss;
     during.groups[channel.group].has_own_fades = !channel.has_shared_fades;
+    during.groups[channel.group].event_trace_segments = segments_on_traces(scenario, channel.group);
   }
   if (scenario.assumption != Assumption::kNone) {
     Scenario assumed = as_assumed(scenario);
@@ -97,11 +109,7 @@ Scenario under_events(const Scenario& scenario, const StruckSegments& struck) {
     if (scenario.assumption == Assumption::kIndependent) assume_independent(during);
   }
   during.events.clear();
-  during.video.sizes.clear();
-  for (const std::uint32_t segment : struck.numbers())
-    during.video.sizes.push_back(layer_sizes(scenario, segment));
-  for (VideoStream& stream : during.video.streams) stream.variation = 0;
-  during.segments -= during.segments % during.video.sizes.size();
+  during.part = struck.segments;
   return during;
 }
 

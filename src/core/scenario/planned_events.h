@@ -25,8 +25,8 @@ std::vector<StruckSegments> struck_by_planned_events(const Scenario& scenario);
 // The cause, if no promise could be made for those segments.
 std::optional<std::string> obstacle_to_planned_events(const Scenario& scenario);
 
-// A run without events, whose groups have those events' losses all the time. It repeats the sizes
-// of those segments, in their order, for about as long as the scenario lasts.
+// A run without events, whose groups have those events' losses all the time. Its length, sizes and
+// moves are the scenario's, and its `part` is those segments.
 Scenario under_events(const Scenario& scenario, const StruckSegments& struck);
 
 }  // namespace layercast::inline scenario

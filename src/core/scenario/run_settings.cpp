@@ -90,7 +90,7 @@ Json keys_of(const LossModel& model, const std::vector<Mode>& modes) {
   if (model.group_fades) table["shared_fades"] = document_of(*model.group_fades);
   for (std::size_t mode = 0; mode < model.modes.size(); ++mode) {
     const auto& [extra, trace] = model.modes[mode];
-    table["mode_loss"][modes[mode].name] = loss_document(extra);
+    table["mode_loss"][modes[mode].name] = loss_document(extra.ends());
     if (trace) table["mode_trace"][modes[mode].name] = document_of(*trace);
   }
   return table;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/base/duration.h"
+#include "core/base/ranges.h"
 #include "core/channel/loss_model.h"
 #include "core/coding/code.h"
 #include "core/scenario/ladder.h"
@@ -122,6 +123,8 @@ struct Group {
   // Only as the planner sees a group under events: the shared fades of `loss` stand for fades that
   // each phone has to itself.
   bool has_own_fades = false;
+  // Likewise: in how many of the run's segments a planned event has it replay a trace.
+  std::uint32_t event_trace_segments = 0;
 
   const std::string& place_name() const { return place.empty() ? name : place; }
 };
@@ -236,7 +239,11 @@ struct Scenario {
   // Only in runs stored by 0.4.0 or earlier, whose events may strike a slot that starts at their
   // end, or spare one at their start.
   bool unrounded_events = false;
+  // Only as the planner sees a run under planned events: the segments that they touch.
+  std::optional<RangeSet> part;
 
+  // Those that plans are made for.
+  RangeSet planned_segments() const { return part.value_or(RangeSet({0, segments})); }
   std::uint32_t phones() const { return groups.back().first_phone + groups.back().phones; }
   // Its own, which it is in unless it has moved.
   std::size_t group_of(std::uint32_t phone) const;

@@ -115,7 +115,7 @@ Group all_at(Group group, double place) {
         }
       },
       group.loss.process);
-  for (ModeLoss& mode : group.loss.modes) pin(mode.extra);
+  for (ModeLoss& mode : group.loss.modes) mode.extra = {mode.extra.at(place), mode.extra.at(place)};
   if (std::optional<RadioLink>& radio = group.loss.radio)
     radio->seats = std::make_shared<const SeatMap>(SeatMap{.sinr_db = {radio->seats->at(place)}});
   return group;

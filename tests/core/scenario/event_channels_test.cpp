@@ -42,6 +42,11 @@ TEST_F(EventChannels, LeaveOutWhatTheMarginCovers) {
   EXPECT_EQ(event_channels(scenario).size(), 2U);
 }
 
+TEST_F(EventChannels, LongFadesAreRareAndDoNotCoverShortOnes) {
+  scenario.events = {bursts(0, 9, 0.02, 100), bursts(10, 9, 0.02, 20'000)};
+  EXPECT_THAT(hardest(event_channels(scenario)), ElementsAre(of_events(0), of_events(1)));
+}
+
 TEST_F(EventChannels, NeitherMoreLossNorLongerFadesCoverTheOther) {
   scenario.events = {bursts(0, 9, 0.1, 20), bursts(10, 9, 0.5, 20), bursts(20, 9, 0.1, 300),
                      bursts(30, 9, 0.5, 20)};

@@ -84,7 +84,7 @@ TEST(RunSettings, KeepModesEventsSharedFadesAndWhatThePlannerAssumed) {
   const Group& concourse = read.groups[3];
   EXPECT_EQ(concourse.loss.cell_fades->burst_ms, 400);
   EXPECT_EQ(concourse.loss.group_fades->burst_ms, 300);
-  EXPECT_EQ(concourse.loss.modes.at(1).extra.worst, 0.9);
+  EXPECT_EQ(concourse.loss.modes.at(1).extra.ends().worst, 0.9);
   EXPECT_FALSE(concourse.assumed.value().cell_fades);
 }
 

@@ -32,6 +32,9 @@ struct Cases {
   std::function<std::vector<Pick>(std::size_t count, std::uint64_t key)> picks;
   // The segments of each case. Empty where their order is unknown or makes no difference.
   std::span<const std::vector<std::uint32_t>> segments;
+  // Unless 0, the cases are only a part of a run, in which a phone may meet all that is bad in a
+  // pass of its trace. The worst start's failure within that part then counts, times this.
+  double start_weight = 0;
 };
 
 }  // namespace layercast::inline planner

@@ -278,10 +278,11 @@ double FadedSweep::bound_in_pass(double failure) const {
 }
 
 // A phone meets the same paths again in each pass, and perhaps once more after a seam.
-double FadedSweep::bound_in_run(double failure, std::uint32_t segments) const {
+double FadedSweep::bound_in_run(double failure, std::uint32_t segments,
+                                std::size_t stretches) const {
   const double passes = segments * slots_->frame_ms / (loop_->period * loop_->interval_ms);
   const double meetings =
-      std::min<double>(std::ceil(passes) * (pass() < cells() ? 2 : 1), segments);
+      std::min<double>((std::ceil(passes) + stretches - 1) * (pass() < cells() ? 2 : 1), segments);
   return bound_of(failure, meetings / (segments * batches_ * kLanes));
 }
 

@@ -30,9 +30,9 @@ class FadedSweep {
   // Of the layers that meet the loop. Rising, and each is only right on average.
   std::vector<FailingOffsets> failing(std::span<const PlacedLayer> layers) const;
 
-  // Bounds on a mean of those: over a pass, and over so many segments in a row.
+  // Bounds on a mean of those: over a pass, and over so many segments in so many stretches.
   double bound_in_pass(double failure) const;
-  double bound_in_run(double failure, std::uint32_t segments) const;
+  double bound_in_run(double failure, std::uint32_t segments, std::size_t stretches = 1) const;
 
  private:
   // The first cell of a loss, or the first after it.

@@ -19,7 +19,7 @@ bool own_loss_ranges(const LossModel& loss) {
 }
 
 bool ranges(const LossModel& loss) {
-  const auto differs = [](const LossRange& range) { return range.best != range.worst; };
+  const auto differs = [](const StackedLoss& extra) { return extra.at(0) != extra.at(1); };
   if (loss.radio && loss.radio->seats->at(0) != loss.radio->seats->at(1)) return true;
   return own_loss_ranges(loss) || differs(loss.extra) ||
          std::ranges::any_of(loss.modes, differs, &ModeLoss::extra);

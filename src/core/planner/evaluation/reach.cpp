@@ -112,25 +112,6 @@ Reach reach_of_renditions(FailureOfAll all, std::span<const PlacedLayer> layers,
   return reach;
 }
 
-Reach reach_of_one(const Broadcast& broadcast, const PhoneModel& phone, std::uint32_t top,
-                   const Sampling& sampling) {
-  Evaluator evaluator(broadcast.slots, phone, sampling);
-  const std::span<const PlacedLayer> layers = broadcast.layers;
-  if (broadcast.are_renditions) return reach_of_renditions({evaluator, phone}, layers, top);
-  const std::vector<LayerResult> results = evaluator.results(layers.first(top));
-  Reach reach{{1}, {Certainty::kExact}};
-  for (std::uint32_t layer = 1; layer <= top; ++layer) {
-    const Odds odds = std::ranges::all_of(layers.first(layer), is_empty)
-                          ? odds_of_no_header(evaluator, broadcast.headers)
-                          : Evaluator::odds_of(std::span(results).first(layer));
-    const double spoiled = chance_spoiled(*phone.loss, layers.first(layer));
-    reach.chance.push_back(std::min(1 - either(odds.failure, spoiled), reach.chance.back()));
-    reach.certainty.push_back(odds.certainty);
-  }
-  reach.square = whole_power(1 - reach.chance.back(), 2);
-  return reach;
-}
-
 void add_to(Reach& sum, const Reach& part, double weight) {
   sum.square += weight * part.square;
   sum.chance.resize(part.chance.size());
@@ -141,10 +122,10 @@ void add_to(Reach& sum, const Reach& part, double weight) {
   }
 }
 
-Reach mean_over(const Broadcast& broadcast, std::span<const WeightedPhone> phones,
+Reach mean_over(const UsedSlots& slots, std::span<const WeightedPhone> phones,
                 const auto& reach_of) {
   std::vector<Reach> each(phones.size());
-  in_parallel(each.size(), threads_for(broadcast.slots.size()),
+  in_parallel(each.size(), threads_for(slots.size()),
               [&](std::size_t index) { each[index] = reach_of(index); });
   Reach mean;
   for (std::size_t index = 0; index < each.size(); ++index)
@@ -152,13 +133,43 @@ Reach mean_over(const Broadcast& broadcast, std::span<const WeightedPhone> phone
   return mean;
 }
 
+Reach over_phases(const UsedSlots& slots, const ReachOfPhone& reach_of, const PhoneModel& phone,
+                  const Sampling& sampling) {
+  constexpr std::size_t kForTraces = 8;
+  constexpr double kPhasesInAll = 48;
+  const Phases phases = phases_of(
+      slots, phone, static_cast<std::size_t>(std::ceil(kPhasesInAll * phone.phases)), sampling.key);
+  Sampling scaled = sampling;
+  if (PhoneChannel(phone, 0).is_only_sampled()) scaled.batches *= kForTraces;
+  scaled.batches = batches_for(slots, scaled.batches / phases.phones.size(), 2);
+  scaled.rarity = std::max(scaled.rarity, kSmallChance);
+  Reach mean = mean_over(slots, phases.phones, [&](std::size_t index) {
+    Sampling its = scaled;
+    its.key += index << 32;
+    return reach_of(phases.phones[index].phone, its);
+  });
+  if (!phases.are_all) std::ranges::fill(mean.certainty, Certainty::kSampled);
+  return mean;
+}
+
+// It refers to the broadcast.
+ReachOfPhone reach_in(const Broadcast& broadcast, std::uint32_t top) {
+  return [&broadcast, top](const PhoneModel& phone, const Sampling& sampling) {
+    Evaluator evaluator(broadcast.slots, phone, sampling);
+    return reach_by(evaluator, broadcast, phone, top);
+  };
+}
+
 // The mean chance between two phones, where the logarithm of the hazard runs straight.
 Reach between(const Reach& one, const Reach& other) {
   constexpr int kSteps = 16;
+  constexpr double kRounding = 1e-9;
   Reach mean = one;
   for (std::size_t layer = 0; layer < one.chance.size(); ++layer) {
     mean.certainty[layer] = std::max(one.certainty[layer], other.certainty[layer]);
     if (one.chance[layer] == other.chance[layer]) continue;
+    if (std::abs(one.chance[layer] - other.chance[layer]) > kRounding)
+      mean.certainty[layer] = Certainty::kSampled;
     const double from = log_hazard(1 - one.chance[layer]);
     const double to = log_hazard(1 - other.chance[layer]);
     mean.chance[layer] = 1;
@@ -179,12 +190,12 @@ struct Point {
 };
 
 // How much of some layer's mean failure may lie hidden between a point and the next.
-double doubt_after(std::span<const Point> points, std::size_t index, const Reach& mean) {
-  constexpr double kSmallFailure = 1e-5;
+double doubt_after(std::span<const Point> points, std::size_t index, const Reach& mean,
+                   double slight) {
   double doubt = 0;
   for (std::size_t layer = 0; layer < mean.chance.size(); ++layer) {
     const double step = points[index].reach.chance[layer] - points[index + 1].reach.chance[layer];
-    doubt = std::max(doubt, std::abs(step) / (1 - mean.chance[layer] + kSmallFailure));
+    doubt = std::max(doubt, std::abs(step) / (1 - mean.chance[layer] + slight));
   }
   return doubt * (points[index + 1].placement - points[index].placement);
 }
@@ -271,28 +282,42 @@ Precision Precision::for_groups_of(const Scenario& scenario, std::size_t batches
           std::min(kLeastPoints + batches / 2, kMostPoints)};
 }
 
+double Precision::slight_failure() const {
+  constexpr double kShareOfAllowed = 0.002;
+  constexpr double kMost = 1e-5;
+  return std::clamp(kShareOfAllowed * sampling.rarity, kLeastChance, kMost);
+}
+
+Reach reach_by(Evaluator& evaluator, const Broadcast& broadcast, const PhoneModel& phone,
+               std::uint32_t top) {
+  const std::span<const PlacedLayer> layers = broadcast.layers;
+  if (broadcast.are_renditions) return reach_of_renditions({evaluator, phone}, layers, top);
+  const std::vector<LayerResult> results = evaluator.results(layers.first(top));
+  Reach reach{{1}, {Certainty::kExact}};
+  for (std::uint32_t layer = 1; layer <= top; ++layer) {
+    const Odds odds = std::ranges::all_of(layers.first(layer), is_empty)
+                          ? odds_of_no_header(evaluator, broadcast.headers)
+                          : Evaluator::odds_of(std::span(results).first(layer));
+    const double spoiled = chance_spoiled(*phone.loss, layers.first(layer));
+    reach.chance.push_back(std::min(1 - either(odds.failure, spoiled), reach.chance.back()));
+    reach.certainty.push_back(odds.certainty);
+  }
+  reach.square = whole_power(1 - reach.chance.back(), 2);
+  return reach;
+}
+
 Reach reach_at(const Broadcast& broadcast, const PhoneModel& phone, std::uint32_t top,
                const Sampling& sampling) {
-  constexpr std::size_t kForTraces = 8;
-  constexpr double kPhasesInAll = 48;
-  const Phases phases =
-      phases_of(broadcast.slots, phone,
-                static_cast<std::size_t>(std::ceil(kPhasesInAll * phone.phases)), sampling.key);
-  Sampling scaled = sampling;
-  if (PhoneChannel(phone, 0).is_only_sampled()) scaled.batches *= kForTraces;
-  scaled.batches = batches_for(broadcast.slots, scaled.batches / phases.phones.size(), 2);
-  scaled.rarity = std::max(scaled.rarity, kSmallChance);
-  Reach mean = mean_over(broadcast, phases.phones, [&](std::size_t index) {
-    Sampling its = scaled;
-    its.key += index << 32;
-    return reach_of_one(broadcast, phases.phones[index].phone, top, its);
-  });
-  if (!phases.are_all) std::ranges::fill(mean.certainty, Certainty::kSampled);
-  return mean;
+  return over_phases(broadcast.slots, reach_in(broadcast, top), phone, sampling);
 }
 
 Reach reach_over(const Broadcast& broadcast, const LossModel& loss, double from, double to,
                  std::uint32_t top, const Precision& precision) {
+  return reach_over(broadcast.slots, reach_in(broadcast, top), loss, from, to, precision);
+}
+
+Reach reach_over(const UsedSlots& slots, const ReachOfPhone& reach_of, const LossModel& loss,
+                 double from, double to, const Precision& precision) {
   constexpr double kEnoughDoubt = 0.08;
   constexpr std::size_t kMostPoints = 48;
   Sampling sampling = precision.sampling;
@@ -300,10 +325,10 @@ Reach reach_over(const Broadcast& broadcast, const LossModel& loss, double from,
   if (const std::vector<WeightedPhone> kinds = kinds_of_phone(loss, from, to); !kinds.empty()) {
     sampling.batches =
         std::max<std::size_t>(sampling.batches * precision.points / 2 / kinds.size(), 1);
-    return mean_over(broadcast, kinds, [&](std::size_t index) {
+    return mean_over(slots, kinds, [&](std::size_t index) {
       Sampling its = sampling;
       its.key += index + 1;
-      return reach_at(broadcast, kinds[index].phone, top, its);
+      return over_phases(slots, reach_of, kinds[index].phone, its);
     });
   }
 
@@ -311,10 +336,11 @@ Reach reach_over(const Broadcast& broadcast, const LossModel& loss, double from,
   const auto point_at = [&](double along, std::size_t number) {
     Sampling its = sampling;
     its.key += number + 1;
-    return Point{along, reach_at(broadcast, {&loss, from + along * (to - from)}, top, its)};
+    return Point{along, over_phases(slots, reach_of, {&loss, from + along * (to - from)}, its)};
   };
+  const double slight = precision.slight_failure();
   std::vector<Point> points(3);
-  in_parallel(points.size(), threads_for(broadcast.slots.size()),
+  in_parallel(points.size(), threads_for(slots.size()),
               [&](std::size_t index) { points[index] = point_at(index / 2.0, index); });
   while (true) {
     mean = {};
@@ -324,9 +350,10 @@ Reach reach_over(const Broadcast& broadcast, const LossModel& loss, double from,
     }
     std::size_t widest = 0;
     for (std::size_t index = 1; index + 1 < points.size(); ++index) {
-      if (doubt_after(points, index, mean) > doubt_after(points, widest, mean)) widest = index;
+      if (doubt_after(points, index, mean, slight) > doubt_after(points, widest, mean, slight))
+        widest = index;
     }
-    if (doubt_after(points, widest, mean) < kEnoughDoubt) break;
+    if (doubt_after(points, widest, mean, slight) < kEnoughDoubt) break;
     if (precision.decides && is_decided(points, *precision.decides)) break;
     if (points.size() >= kMostPoints) {
       std::fill(mean.certainty.begin() + 1, mean.certainty.end(), Certainty::kSampled);

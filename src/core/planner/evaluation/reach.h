@@ -1,6 +1,7 @@
 // What an allocation delivers to a phone or a range of them, corruption included.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -64,12 +65,19 @@ struct Precision {
   // For one group of the scenario. The more groups, the less for each.
   static Precision for_groups_of(const Scenario& scenario, std::size_t batches);
 
+  // No work goes into telling failures far below this apart.
+  double slight_failure() const;
+
   Sampling sampling;
   // The kinds of phone in a group share the paths of half so many phones.
   std::size_t points = 0;
   // If it only matters on which side of this chance the top layer's lies.
   std::optional<double> decides;
 };
+
+// Up to layer `top`, for just the evaluator's phone, in the evaluator's slots.
+Reach reach_by(Evaluator& evaluator, const Broadcast& broadcast, const PhoneModel& phone,
+               std::uint32_t top);
 
 // Up to layer `top`, and over the phases that the phone stands for.
 Reach reach_at(const Broadcast& broadcast, const PhoneModel& phone, std::uint32_t top,
@@ -78,6 +86,11 @@ Reach reach_at(const Broadcast& broadcast, const PhoneModel& phone, std::uint32_
 // The mean over the phones between two placements.
 Reach reach_over(const Broadcast& broadcast, const LossModel& loss, double from, double to,
                  std::uint32_t top, const Precision& precision);
+
+// The same for whatever is sent in these slots. Several threads may ask for phones at once.
+using ReachOfPhone = std::function<Reach(const PhoneModel&, const Sampling&)>;
+Reach reach_over(const UsedSlots& slots, const ReachOfPhone& reach_of, const LossModel& loss,
+                 double from, double to, const Precision& precision);
 
 // The chance that a phone which decodes these layers has used a corrupted packet. It uses as many
 // packets as there are source packets.

@@ -22,26 +22,28 @@ double lost_to_echoes(const Promise& promise, const Cases& cases) {
   return sum;
 }
 
+// A phone has a start of its own in each event's trace, and all may be the worst. So those events
+// share the run's margin between `plan_for` and `promise`, each by its length.
+double start_weight(const Scenario& scenario, const Claim& claim) {
+  if (claim.is_within_part) return 1;
+  const double allowed = claim.allowed * scenario.groups[claim.promise->group].event_trace_segments;
+  const double margin = std::max(scenario.plan_for - scenario.promise, 0.0) * scenario.segments;
+  return allowed > 0 ? allowed / (allowed + margin) : 0;
+}
+
 // A run's segments are placed once for all of its claims, as far as they fit in memory.
 class PlacedRun {
  public:
-  PlacedRun(const PlannedRun& run, std::span<const Claim> claims)
+  explicit PlacedRun(const PlannedRun& run)
       : run_(run),
         key_(run.key()),
-        kept_(std::min(run.classes().size(), kMostSlotsKept / (run.block().size() + 1))) {
-    const auto keeps_a_place = [](const Claim& claim) {
-      const PhoneModel& phone = claim.promise->phones.front().phone;
-      return !claim.promise->is_mean && (has_trace(phone) || has_steps(phone));
-    };
-    if (run.classes().size() > 1 && std::ranges::any_of(claims, keeps_a_place))
-      segments_ = segments_by_class(run);
-    if (!segments_.empty() && segments_.front().empty()) segments_.clear();
-  }
+        kept_(std::min(run.classes().size(), kMostSlotsKept / (run.block().size() + 1))) {}
 
   Finding find(const Claim& claim, Inquiry inquiry) const {
     const Promise& promise = *claim.promise;
     const std::vector<double> lost = lost_anyway(promise);
-    const Cases cases = cases_of(promise, lost);
+    Cases cases = cases_of(promise, lost);
+    put_in_order(cases, claim);
     const double of_echoes = lost_to_echoes(promise, cases);
     double known = of_echoes;
     for (std::size_t index = 0; index < lost.size(); ++index)
@@ -83,11 +85,21 @@ class PlacedRun {
     return lost;
   }
 
+  // Only a phone that keeps its place in a trace or a step minds the order. Strata have none.
+  void put_in_order(Cases& cases, const Claim& claim) const {
+    const Problem& problem = run_.policy().problem();
+    const PhoneModel& phone = claim.promise->phones.front().phone;
+    if (claim.promise->is_mean || run_.classes().data() != problem.classes().data()) return;
+    if (problem.scenario().part && has_trace(phone))
+      cases.start_weight = start_weight(problem.scenario(), claim);
+    if (cases.start_weight > 0 || (cases.size() > 1 && (has_trace(phone) || has_steps(phone))))
+      cases.segments = problem.segments_by_class();
+  }
+
   // They refer to both arguments.
   Cases cases_of(const Promise& promise, std::span<const double> lost) const {
     Cases cases{.slots = run_.block().slots,
-                .key = Random(Stream::kPlanCertificate, {key_, promise.group}).next(),
-                .segments = segments_};
+                .key = Random(Stream::kPlanCertificate, {key_, promise.group}).next()};
     for (const SizeClass& each : run_.classes())
       cases.weights.push_back(each.share * (1 - lost[cases.size()]));
     cases.needed = [this, &promise, lost](std::size_t index) {
@@ -106,13 +118,12 @@ class PlacedRun {
   const PlannedRun& run_;
   std::uint64_t key_;
   mutable std::vector<MadeOnce<std::shared_ptr<const PlacedSegment>>> kept_;
-  std::vector<std::vector<std::uint32_t>> segments_;
 };
 
 std::vector<Finding> find_all(const PlannedRun& run, std::span<const Claim> claims,
                               const Inquiry& inquiry) {
   if (claims.empty()) return {};
-  const PlacedRun placed(run, claims);
+  const PlacedRun placed(run);
   std::vector<Finding> findings(claims.size());
   in_parallel(claims.size(), threads_for(run.block().size()),
               [&](std::size_t index) { findings[index] = placed.find(claims[index], inquiry); });

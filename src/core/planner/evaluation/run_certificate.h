@@ -20,6 +20,9 @@ struct Claim {
   bool tight = false;
   // Whether the phone that steers will do, in place of the worst that it stands for.
   bool is_only_screened = false;
+  // In a part of a run: whether to find how often the worst start in a trace fails in just that
+  // part, in place of what the plan is held to.
+  bool is_within_part = false;
 };
 
 // For each claim, with corruption and shed targets.

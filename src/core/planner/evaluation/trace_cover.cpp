@@ -203,14 +203,20 @@ class LoopProof {
       return sample.failing(layers);
     });
     sampled.in_pass.bound = sample.bound_in_pass(sampled.in_pass.bound);
-    if (sampled.walked) sampled.walked = sample.bound_in_run(*sampled.walked, phone_.segments);
-    return lower_of(found, sampled.worse());
+    if (sampled.walked) {
+      const RangeSet segments = walked_segments();
+      sampled.walked =
+          sample.bound_in_run(*sampled.walked, segments.count(), segments.ranges().size());
+    }
+    return lower_of(found, sampled.worse(cases_.start_weight));
   }
 
  private:
   // The failures that count: over a pass, and from the worst start through the run's own sizes.
   struct Counted {
-    TraceProof worse() const {
+    TraceProof worse(double start_weight) const {
+      if (start_weight > 0 && walked)
+        return {std::max(in_pass.bound, start_weight * *walked), false};
       return walked > in_pass.bound ? TraceProof{*walked, false} : in_pass;
     }
 
@@ -228,7 +234,7 @@ class LoopProof {
                          const bool is_ample = sweep.most() <= ample;
                          neglected[index] = is_ample ? sweep.most() : sweep.neglected();
                          return is_ample ? std::vector<FailingOffsets>() : sweep.failing(work);
-                       }).worse();
+                       }).worse(cases_.start_weight);
     const double all =
         std::inner_product(neglected.begin(), neglected.end(), cases_.weights.begin(), 0.0);
     found.add({all});
@@ -245,11 +251,16 @@ class LoopProof {
       for (FailingOffsets& some : failing) some.failure *= cases_.weights[index];
       return failing;
     };
-    if (cases_.size() == 1) return {in_pass(weighted(0))};
-
-    // For each cell: its failure over the cases, and that of a phone which starts in it.
-    std::vector<double> mean(cells_.size());
     std::vector<double> by_start(is_walked() ? cells_.size() : 0);
+    if (cases_.size() == 1) {
+      const std::vector<FailingOffsets> failing = weighted(0);
+      if (!is_walked()) return {in_pass(failing)};
+      cells_.walk(cells_.of(failing), cases_.segments.front(), by_start);
+      return {in_pass(failing), std::ranges::max(by_start)};
+    }
+
+    // For each cell, its failure over the cases.
+    std::vector<double> mean(cells_.size());
     std::vector<LoopCells::Failures> some(
         std::clamp<std::size_t>(kCellsAtOnce / cells_.size(), 1, kMostAtOnce));
     for (std::size_t first = 0; first < cases_.size(); first += some.size()) {
@@ -265,6 +276,14 @@ class LoopProof {
   }
 
   bool is_walked() const { return offsets_ == Offsets::kWorst && !cases_.segments.empty(); }
+
+  RangeSet walked_segments() const {
+    RangeSet all;
+    for (const std::vector<std::uint32_t>& some : cases_.segments) {
+      for (const std::uint32_t segment : some) all.add(Range::only(segment));
+    }
+    return all;
+  }
 
   TraceProof in_pass(std::span<const FailingOffsets> failing) const {
     if (failing.empty()) return {};
@@ -282,7 +301,8 @@ class LoopProof {
   std::optional<double> worst_start(std::span<const double> by_start,
                                     std::span<const double> mean) const {
     const std::uint32_t segments = phone_.segments;
-    if (is_walked() && segments >= frames_) return std::ranges::max(by_start);
+    if (is_walked() && (segments >= frames_ || cases_.start_weight > 0))
+      return std::ranges::max(by_start);
     std::optional<double> worst;
     for (std::size_t start = 0; start < by_start.size(); ++start) {
       const double failures = by_start[start] * segments;

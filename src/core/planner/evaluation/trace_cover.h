@@ -13,6 +13,8 @@
 // through the run's own sizes. The worst start counts if the run goes through a whole pass, or if
 // the sizes fall on its frames worse than chance explains.
 //
+// Under planned events, every start is walked through just their segments, and none is luck.
+//
 // Beside shared fades a proof is loose, as it lets the two never lose the same packet. Where the
 // worst offset counts, a sample of every offset (faded_sweep.h) takes its place if that is lower.
 //

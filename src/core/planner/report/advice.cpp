@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "core/base/parallel.h"
 #include "core/planner/run/best_bitrate.h"
@@ -57,8 +58,11 @@ std::optional<CheaperDecoding> cheaper_decoding(const Planner& planner,
 
 std::optional<SingleMode> best_single_mode(const Planner& planner) {
   Planner::Memory& memory = planner.memory();
-  const std::vector<std::uint8_t> modes =
-      plausible_modes(memory.problem(), memory.budgets().own().policy.tables->order());
+  // Under planned events, the best for the whole run may be the best in none of its parts.
+  std::vector<std::uint8_t> modes(memory.given().modes.size());
+  std::iota(modes.begin(), modes.end(), 0);
+  if (planner.event_plans().empty())
+    modes = plausible_modes(memory.problem(), memory.budgets().own().policy.tables->order());
   std::vector<std::optional<std::uint32_t>> budgets(modes.size());
   in_parallel(modes.size(), threads_for(memory.given().budget), [&](std::size_t index) {
     budgets[index] =

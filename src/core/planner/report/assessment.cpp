@@ -13,13 +13,17 @@
 namespace layercast::inline planner {
 namespace {
 
-double air_kbps(const PlannedRun& run) {
-  const Scenario& scenario = run.policy().problem().scenario();
+double air_kbps(const PlannedRun& run, const Attendance& is_sent = {}) {
+  const Problem& problem = run.policy().problem();
+  const Scenario& scenario = problem.scenario();
+  const std::vector<SizeClass> classes =
+      is_sent ? problem.classes_met_by(is_sent, {})
+              : std::vector(run.classes().begin(), run.classes().end());
   double bytes = 0;
   for (std::size_t index = 0; index < run.classes().size(); ++index) {
     const Split& split = run.split(index);
     for (std::size_t layer = 0; layer < split.packets.size(); ++layer) {
-      bytes += run.classes()[index].share * split.packets[layer] *
+      bytes += classes[index].share * split.packets[layer] *
                (scenario.packet_bytes_in(split.modes[layer]) + kHeaderBytes);
     }
   }
@@ -44,11 +48,15 @@ Assessment assess_plan(const Planner& planner, const Progress& progress) {
   const Scenario& scenario = memory.assumed();
   const PlannedRun& run = memory.run();
   const std::optional<std::size_t> limiting = found.budgets.least().limiting_group();
+  const auto is_sent = [served = memory.served_segments()](const Group& /*group*/,
+                                                           std::uint32_t segment) {
+    return served.contains(segment) ? 1.0 : 0.0;
+  };
   Assessment assessment{.feasible = found.certified.has_value(),
                         .min_budget = found.min_slots(),
                         .peak_budget = found.peak_slots(),
                         .limiting_group = limiting ? scenario.groups[*limiting].name : "",
-                        .air_kbps = air_kbps(run),
+                        .air_kbps = air_kbps(run, is_sent),
                         .used_slots = run.policy().used_slots()};
   Prediction prediction;
   side_by_side(
@@ -72,6 +80,28 @@ Assessment assess_plan(const Planner& planner, const Progress& progress) {
   return assessment;
 }
 
+Assessment assess_parts(const Planner& planner, const Progress& progress) {
+  const std::span<const EventPlan> plans = planner.event_plans();
+  if (plans.empty()) return assess_plan(planner, progress);
+  std::vector<Assessment> parts(1 + plans.size());
+  in_parallel(parts.size(), threads_for(planner.given().budget), [&](std::size_t index) {
+    parts[index] = index == 0 ? assess_plan(planner, progress)
+                              : assess_plan(*plans[index - 1].planner, no_progress);
+  });
+  return over_all_parts(planner, parts);
+}
+
+// Nothing if there is no margin. Without it, a cap has other weights, and planned events settle
+// another edge and other bearers.
+std::optional<std::uint32_t> slots_without_margin(const Planner& planner) {
+  if (planner.given().plan_for <= planner.given().promise) return std::nullopt;
+  if (planner.event_plans().empty() && !planner.given().video.capped)
+    return planner.memory().without_margin().min_slots();
+  Scenario eased = planner.given();
+  eased.plan_for = eased.promise;
+  return min_budget(eased);
+}
+
 }  // namespace
 
 SegmentView view_of(const Planner& planner, std::uint32_t segment) {
@@ -82,32 +112,16 @@ SegmentView view_of(const Planner& planner, std::uint32_t segment) {
   return view;
 }
 
-static Assessment assess_without_events(const Planner& planner, const Progress& progress) {
-  Planner::Memory& eased = planner.memory().without_margin();
+Assessment assess(const Planner& planner, const Progress& progress) {
   Assessment assessment;
   std::optional<std::uint32_t> at_promise;
   side_by_side(
-      threads_for(eased.given().budget), [&] { assessment = assess_plan(planner, progress); },
-      [&] {
-        if (&eased == &planner.memory()) return;
-        // A cap has other weights without the margin.
-        at_promise = eased.given().video.capped ? min_budget(eased.given()) : eased.min_slots();
-      });
+      threads_for(planner.given().budget), [&] { assessment = assess_parts(planner, progress); },
+      [&] { at_promise = slots_without_margin(planner); });
   assessment.min_budget_at_promise = at_promise.value_or(~0U) < assessment.min_budget.value_or(~0U)
                                          ? at_promise
                                          : assessment.min_budget;
   return assessment;
-}
-
-Assessment assess(const Planner& planner, const Progress& progress) {
-  const std::span<const EventPlan> plans = planner.event_plans();
-  if (plans.empty()) return assess_without_events(planner, progress);
-  std::vector<Assessment> parts(1 + plans.size());
-  in_parallel(parts.size(), threads_for(planner.given().budget), [&](std::size_t index) {
-    parts[index] = index == 0 ? assess_without_events(planner, progress)
-                              : assess_without_events(*plans[index - 1].planner, no_progress);
-  });
-  return over_all_parts(planner, parts);
 }
 
 bool is_refused(const Scenario& scenario, const Assessment& assessment) {

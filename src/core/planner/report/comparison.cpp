@@ -91,13 +91,21 @@ double largest_factor(const Policy& policy, std::uint32_t budget, double least, 
   });
 }
 
-// Of a problem with one layer in one mode.
+// Of a problem in which each stream has one layer in one mode.
 std::optional<double> overhead_of_largest(const Problem& problem,
                                           std::optional<std::uint32_t> slots) {
   const bool may_shed = problem.scenario().shed_peaks && problem.classes().size() > 1;
   if (!slots || may_shed || problem.promises().empty()) return std::nullopt;
-  const LayerSizes largest = std::ranges::max(problem.classes(), {}, &SizeClass::sizes).sizes;
-  return 1.0 * *slots / problem.source_packets(largest, 0, problem.modes(0).front()) - 1;
+  double largest = 0;
+  for (const SizeClass& each : problem.classes()) {
+    double sources = 0;
+    for (std::size_t layer = 0; layer < problem.layers(); ++layer) {
+      if (problem.is_promised(layer))
+        sources += problem.source_packets(each.sizes, layer, problem.modes(layer).front());
+    }
+    largest = std::max(largest, sources);
+  }
+  return largest > 0 ? std::optional(*slots / largest - 1) : std::nullopt;
 }
 
 Comparison stream_row(const Contest& contest, bool is_block_fec) {

@@ -20,16 +20,10 @@ std::vector<double> shares_of(const Planner& planner) {
 
 // Likewise, of all that a group's phones and visitors spend there.
 std::vector<double> shares_of(const Planner& planner, const Group& group) {
-  const Scenario& scenario = planner.given();
-  const double all = phone_segments(scenario, group, {0, scenario.segments});
-  if (all < 1) return shares_of(planner);
   std::vector<double> shares{1};
   for (const EventPlan& plan : planner.event_plans()) {
-    double share = 0;
-    for (const Range range : plan.segments.ranges())
-      share += phone_segments(scenario, group, range) / all;
-    shares.push_back(share);
-    shares.front() = std::max(shares.front() - share, 0.0);
+    shares.push_back(share_of_outcomes(planner.given(), group, plan.segments));
+    shares.front() = std::max(shares.front() - shares.back(), 0.0);
   }
   return shares;
 }
@@ -45,6 +39,36 @@ double failure_outside_events(const Planner& planner, double bound, double share
   return std::min(bound, share * (each_keeps ? 1 - memory.given().plan_for : 1));
 }
 
+// Of a group on a trace, in just the segments of an event plan.
+double failure_from_worst_start(const Scenario& scenario, const PlannedRun& run,
+                                std::size_t group) {
+  const std::vector<Promise> promises = promises_of(scenario, Protect::kWorstPhone);
+  std::vector<Claim> claims;
+  for (const Promise& promise : promises) {
+    if (promise.group != group) continue;
+    claims.push_back({.promise = &promise,
+                      .allowed = 1 - scenario.plan_for,
+                      .tight = true,
+                      .is_within_part = true});
+  }
+  return std::ranges::max(certify(run, claims, Effort::kUsual), {}, &Finding::bound).bound;
+}
+
+// The share of the run that the worst phone may lose in one part. `bound` is for a whole run like
+// that part. On a trace, all of that run's failures may lie within the part.
+double failure_in_part(const Planner& planner, std::size_t part, std::size_t group, double bound,
+                       double share, bool is_planned_for) {
+  Planner::Memory& memory = *planner.memories()[part];
+  const Scenario& scenario = is_planned_for ? memory.assumed() : memory.settled();
+  const Group& its = scenario.groups[group];
+  if (its.target_layer == 0 || !has_trace({&its.loss}))
+    return part == 0 ? failure_outside_events(planner, bound, share, is_planned_for)
+                     : share * bound;
+  if (part == 0) return std::min(bound, share);
+  const double walked = share * failure_from_worst_start(scenario, memory.run(), group);
+  return has_trace({&planner.given().groups[group].loss}) ? std::min(bound, walked) : walked;
+}
+
 Prediction mixed(const Planner& planner, std::span<const Prediction> parts, bool is_planned_for) {
   const Scenario& scenario = planner.given();
   Prediction whole{std::vector<GroupPrediction>(parts.front().groups.size())};
@@ -52,13 +76,21 @@ Prediction mixed(const Planner& planner, std::span<const Prediction> parts, bool
   for (std::size_t index = 0; index < whole.groups.size(); ++index) {
     GroupPrediction& group = whole.groups[index];
     const std::vector<double> shares = shares_of(planner, scenario.groups[index]);
+    const auto worst_by = [&](const std::vector<double>& weights) {
+      double success = 1;
+      for (std::size_t part = 0; part < parts.size(); ++part) {
+        const double bound = 1 - parts[part].groups[index].worst_success;
+        success -= failure_in_part(planner, part, index, bound, weights[part], is_planned_for);
+      }
+      return std::max(success, 0.0);
+    };
+    // A phone that stays at home meets the parts by their lengths, whoever visits.
+    group.worst_success = worst_by(shares_of(planner));
+    if (!scenario.moves.empty())
+      group.worst_success = std::min(group.worst_success, worst_by(shares));
     for (std::size_t part = 0; part < parts.size(); ++part) {
       const double share = shares[part];
       const GroupPrediction& its = parts[part].groups[index];
-      const double worst = 1 - its.worst_success;
-      group.worst_success -=
-          part == 0 ? failure_outside_events(planner, worst, share, is_planned_for) : share * worst;
-      group.worst_success = std::max(group.worst_success, 0.0);
       group.mean_success = std::max(group.mean_success - share * (1 - its.mean_success), 0.0);
       group.judged_kbps += share * its.judged_kbps;
       group.mean_kbps += share * its.mean_kbps;
@@ -81,18 +113,12 @@ Assessment over_all_parts(const Planner& planner, std::span<const Assessment> pa
   const auto neediest = std::ranges::max_element(
       parts, {}, [](const Assessment& part) { return part.min_budget.value_or(~0U); });
   Assessment whole = *neediest;
-  if (neediest != parts.begin()) {
-    whole.limiting.segment =
-        planner.event_plans()[neediest - parts.begin() - 1].numbers()[whole.limiting.segment];
-  }
   const std::vector<double> shares = shares_of(planner);
   std::vector<Prediction> planned_for;
   std::vector<Prediction> with_bursts;
   whole.air_kbps = 0;
   for (const Assessment& part : parts) {
     whole.feasible &= part.feasible;
-    whole.min_budget_at_promise =
-        larger_budget(whole.min_budget_at_promise, part.min_budget_at_promise);
     whole.used_slots = std::max(whole.used_slots, part.used_slots);
     whole.air_kbps += shares[whole.parts.size()] * part.air_kbps;
     whole.parts.push_back({part.min_budget, part.mean_kbps});

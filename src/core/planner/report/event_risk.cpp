@@ -6,6 +6,7 @@
 #include "core/planner/evaluation/crowd.h"
 #include "core/planner/evaluation/group_failure.h"
 #include "core/planner/run/planner_memory.h"
+#include "core/scenario/moves.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -55,15 +56,18 @@ class EventRisk {
       spell.segments = spell.segments.shared_with(calm);
       calm = calm.without(spell.segments);
     }
-    const auto misses = [](const Spell& spell) { return spell.mean * spell.segments.count(); };
+    const auto share = [&](const Spell& spell) {
+      return share_of_outcomes(scenario_, scenario_.groups[group], spell.segments);
+    };
+    const auto misses = [&](const Spell& spell) { return spell.mean * share(spell); };
     GroupFailure failure = pattern_of(std::ranges::max(spells, {}, misses).predicted);
 
     spells.push_back(chances_of(group, group));
     spells.back().segments = calm;
     failure.mean = failure.worst = 0;
     for (const Spell& spell : spells) {
-      failure.mean += misses(spell) / scenario_.segments;
-      failure.worst += spell.worst * spell.segments.count() / scenario_.segments;
+      failure.mean += misses(spell);
+      failure.worst += spell.worst * share(spell);
     }
     failure.shed = run_.shed_share(scenario_.target_in_plan(scenario_.groups[group]));
     const double risk = run_risk(scenario_, scenario_.groups[group], failure);

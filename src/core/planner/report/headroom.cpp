@@ -8,7 +8,7 @@
 #include "core/base/parallel.h"
 #include "core/planner/evaluation/echo_excess.h"
 #include "core/planner/evaluation/phone_sets.h"
-#include "core/planner/evaluation/run_reach.h"
+#include "core/planner/evaluation/run_share.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/planner_memory.h"
@@ -57,7 +57,7 @@ std::optional<LossModel> with_mean_loss(const LossModel& model, double loss) {
 }
 
 // The same mean loss, in fades that last `factor` times as long, or as short as its steps allow.
-LossModel with_longer_fades(LossModel model, double factor) {
+LossModel with_slower_process(LossModel model, double factor) {
   std::visit(OneOf{[](IndependentLoss& /*process*/) {},
                    [&](TimedBursts& process) { process.burst_ms *= factor; },
                    [&](SlotBursts& process) {
@@ -73,6 +73,14 @@ LossModel with_longer_fades(LossModel model, double factor) {
                    [&](TraceReplay& process) { process.interval_ms *= factor; }},
              model.process);
   return model;
+}
+
+// Likewise in the traces of its modes.
+LossModel with_longer_fades(LossModel model, double factor) {
+  for (ModeLoss& mode : model.modes) {
+    if (mode.trace) mode.trace->interval_ms *= factor;
+  }
+  return with_slower_process(std::move(model), factor);
 }
 
 bool is_one_of_many(const Scenario& scenario) {
@@ -125,23 +133,6 @@ bool keeps_promise(const Scenario& scenario, const Broadcast& broadcast, const G
   return is_rare(sum(most));
 }
 
-double lost_to_echoes(const PlannedRun& run, std::span<const PlacedPick> picks,
-                      const Group& group) {
-  EchoExcess excess(judged_phones(group));
-  if (!excess.has_line_of_sight() || group.target_layer == 0) return 0;
-  const Ladder ladder = run.policy().problem().ladders()[group.stream];
-  const std::size_t end = ladder.in_plan(group.target_layer);
-  const std::size_t first = ladder.first_needed_for(group.target_layer);
-  double sum = 0;
-  double all = 0;
-  for (const PlacedPick& pick : picks) {
-    sum +=
-        pick.weight * excess.of(run.block().slots, pick.segment->needed_in(first, end, group.loss));
-    all += pick.weight;
-  }
-  return sum / all;
-}
-
 class HeadroomSearch {
  public:
   HeadroomSearch(const Scenario& scenario, const Group& group, const PromiseCheck& keeps)
@@ -170,14 +161,20 @@ class HeadroomSearch {
   void find_fades(Headroom& room) const {
     constexpr double kShareOfSegment = 0.01;
     const LossProcess& process = group_.loss.process;
-    if (!std::holds_alternative<IndependentLoss>(process)) room.fades = longest_fades(group_.loss);
-    std::optional<double> factor = room.fades;
+    const bool has_mode_traces = std::ranges::any_of(
+        group_.loss.modes, [](const ModeLoss& mode) { return mode.trace.has_value(); });
+    if (has_mode_traces || !std::holds_alternative<IndependentLoss>(process))
+      room.fades = longest_fades(group_.loss, with_longer_fades);
+    // `burst_ms` leaves the traces as they are.
+    std::optional<double> factor = has_mode_traces && !std::holds_alternative<TraceReplay>(process)
+                                       ? longest_fades(group_.loss, with_slower_process)
+                                       : room.fades;
     double now_ms = 0;
     const auto as_timed = [&](const auto& counted) {
       LossModel timed = group_.loss;
       now_ms = kShareOfSegment * scenario_.segment_ms;
       timed.process = TimedBursts{counted.loss, now_ms};
-      factor = longest_fades(timed);
+      factor = longest_fades(timed, with_slower_process);
     };
     std::visit(OneOf{[&](const TimedBursts& bursts) { now_ms = bursts.burst_ms; },
                      [&](const GilbertElliott& chain) {
@@ -210,11 +207,11 @@ class HeadroomSearch {
  private:
   // As a factor on the model's. Very long fades are rare, and may cost less than shorter ones, so
   // it steps up to the first length that fails.
-  std::optional<double> longest_fades(const LossModel& model) const {
+  std::optional<double> longest_fades(const LossModel& model,
+                                      LossModel (&stretched)(LossModel, double)) const {
     constexpr double kShortest = 1.0 / 4096;
-    return edge_near(1, kShortest, kLongestFadesTried, halvings(), [&](double factor) {
-      return keeps_promise(with_longer_fades(model, factor));
-    });
+    return edge_near(1, kShortest, kLongestFadesTried, halvings(),
+                     [&](double factor) { return keeps_promise(stretched(model, factor)); });
   }
 
   int halvings() const { return is_one_of_many(scenario_) ? 3 : 6; }
@@ -264,20 +261,16 @@ Sampling sampling_for_curves(const Scenario& scenario) {
 }  // namespace
 
 PromiseCheck promise_check(const Planner& planner) {
-  constexpr std::size_t kPicks = 64;
   const Scenario& scenario = planner.scenario();
   const PlannedRun& run = planner.memory().run();
   if (run.is_steady()) {
     const LayerSizes& sizes = run.classes().front().sizes;
     return check_of(scenario, planner.memory().allocation(sizes));
   }
-  const auto strata =
-      std::make_shared<const PlannedRun>(run.policy(), run.policy().tables->strata());
-  std::vector<PlacedPick> placed =
-      strata->placed_picks(picks_for_each_group(scenario, run, kPicks));
-  return [&scenario, strata, picks = std::move(placed)](const Group& group) {
-    return sample_reach(*strata, picks, group).on_target >=
-           scenario.promise + lost_to_echoes(*strata, picks, group);
+  return [&scenario, &run,
+          attendance = attendance_in(scenario, scenario.planned_segments())](const Group& group) {
+    return reaches_promise(scenario, run, run.policy().problem().classes_met_by(attendance, group),
+                           group);
   };
 }
 

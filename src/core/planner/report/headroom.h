@@ -34,7 +34,8 @@ struct Headroom {
   bool no_sinr_will_do = false;
 };
 
-// Whether a group, which need not be the scenario's, reaches `promise`.
+// Whether a group, which need not be the scenario's, reaches `promise`. It has the visitors of the
+// group whose first phone it has.
 using PromiseCheck = std::function<bool(const Group&)>;
 
 // Over the whole run. It refers to the planner, and several threads may use it at once.

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <map>
 
-#include "core/planner/evaluation/run_reach.h"
+#include "core/planner/evaluation/run_share.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/scenario/source.h"
@@ -37,9 +37,12 @@ static Peaks peaks_without_events(const Planner& planner) {
     splits[run.classes()[index].sizes] = &run.split(index);
   const double most = std::max(tables.need(tables.strata().front().sizes), 1.0);
   const double scale = decision.peak_budget ? *decision.peak_budget / most : 1;
+  peaks.needs.resize(scenario.segments);
+  const RangeSet planned = scenario.planned_segments();
   for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
+    if (!planned.contains(segment)) continue;
     const LayerSizes sizes = layer_sizes(scenario, segment);
-    peaks.needs.push_back(std::lround(scale * tables.need(sizes)));
+    peaks.needs[segment] = std::lround(scale * tables.need(sizes));
     const Split& split = *splits.at(sizes);
     for (std::size_t group = 0; group < peaks.shed.size(); ++group) {
       std::vector<Range>& stretches = peaks.shed[group].stretches;
@@ -63,15 +66,10 @@ Peaks peaks_of(const Planner& planner) {
     const Peaks its = peaks_without_events(*plan.planner);
     peaks.min_budget = larger_budget(peaks.min_budget, its.min_budget);
     peaks.peak_budget = larger_budget(peaks.peak_budget, its.peak_budget);
-    const std::vector<std::uint32_t> numbers = plan.numbers();
-    for (std::size_t row = 0; row < numbers.size(); ++row)
-      peaks.needs[numbers[row]] = its.needs[row];
+    for (const std::uint32_t segment : plan.numbers()) peaks.needs[segment] = its.needs[segment];
     for (std::size_t group = 0; group < peaks.shed.size(); ++group) {
-      const RangeSet rows = segments_of(its.shed[group]);
       RangeSet shed = segments_of(peaks.shed[group]).without(plan.segments);
-      for (std::size_t row = 0; row < numbers.size(); ++row) {
-        if (rows.contains(row)) shed.add(Range::only(numbers[row]));
-      }
+      shed.add(segments_of(its.shed[group]));
       peaks.shed[group].stretches.assign(shed.ranges().begin(), shed.ranges().end());
     }
   }
@@ -80,29 +78,23 @@ Peaks peaks_of(const Planner& planner) {
 
 std::optional<double> video_headroom(const Planner& planner) {
   constexpr int kHalvings = 6;
-  constexpr std::size_t kPicks = 64;
   const Scenario& scenario = planner.scenario();
   const Policy& policy = planner.memory().policy();
   if (policy.problem().promises().empty()) return std::nullopt;
   // The group that fell last is tried first.
   std::vector<const Group*> groups;
   for (const Group& group : scenario.groups) groups.push_back(&group);
+  const Attendance attendance = attendance_in(scenario, scenario.planned_segments());
   const auto keeps_promises = [&](double factor) {
-    std::vector<SizeClass> strata(policy.strata().begin(), policy.strata().end());
-    for (SizeClass& stratum : strata) {
-      for (std::uint32_t& bytes : stratum.sizes)
+    std::vector<SizeClass> grown(policy.classes().begin(), policy.classes().end());
+    for (SizeClass& each : grown) {
+      for (std::uint32_t& bytes : each.sizes)
         bytes = static_cast<std::uint32_t>(std::ceil(bytes * factor));
     }
-    const PlannedRun run(policy, strata);
-    const auto is_shed = [&](const Group* group) {
-      return run.shed_share(scenario.target_in_plan(*group)) > 1 - scenario.promise;
-    };
-    if (std::ranges::any_of(groups, is_shed)) return false;
-    const std::vector<PlacedPick> picks =
-        run.placed_picks(picks_for_each_group(scenario, run, kPicks));
+    const PlannedRun run(policy, grown);
     const auto fallen = std::ranges::find_if(groups, [&](const Group* group) {
-      return group->target_layer > 0 &&
-             sample_reach(run, picks, *group).on_target < scenario.promise;
+      return !reaches_promise(scenario, run, policy.problem().classes_met_by(attendance, *group),
+                              *group);
     });
     if (fallen != groups.end()) std::iter_swap(groups.begin(), fallen);
     return fallen == groups.end();

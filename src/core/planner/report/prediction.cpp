@@ -1,84 +1,98 @@
 #include "core/planner/report/prediction.h"
 
 #include <algorithm>
-#include <functional>
+#include <memory>
 
 #include "core/base/parallel.h"
 #include "core/planner/evaluation/crowd.h"
 #include "core/planner/evaluation/group_failure.h"
 #include "core/planner/evaluation/run_reach.h"
+#include "core/planner/evaluation/run_share.h"
 #include "core/planner/probability/chance.h"
 #include "core/scenario/moves.h"
 
 namespace layercast::inline planner {
 namespace {
 
-// The run's classes with their shares of the group's outcomes. None if that tells nothing.
-std::vector<SizeClass> classes_met_by(const PlannedRun& run, std::size_t group,
-                                      const Attendance& attendance) {
-  if (!attendance || run.is_steady()) return {};
-  std::vector<SizeClass> classes(run.classes().begin(), run.classes().end());
-  double all = 0;
-  for (std::size_t index = 0; const std::vector<std::uint32_t>& segments : segments_by_class(run)) {
-    double outcomes = 0;
-    for (const std::uint32_t segment : segments) outcomes += attendance(group, segment);
-    all += classes[index++].share = outcomes;
-  }
-  if (all == 0) return {};
-  for (SizeClass& each : classes) each.share /= all;
-  return classes;
-}
-
-// Means over a group's phones: by recursion where all segments are alike, and else by a sample.
-class Means {
+// The run as one group meets it: each segment counts by the phones that moves leave in the group.
+class MetRun {
  public:
-  Means(const Scenario& scenario, const PlannedRun& run) : scenario_(scenario), run_(run) {
+  MetRun(const Scenario& scenario, const PlannedRun& run, const Group& group,
+         const Attendance& attendance)
+      : scenario_(scenario), group_(group), whole_(run) {
+    if (!attendance || run.is_steady()) return;
+    classes_ = run.policy().problem().classes_met_by(attendance, group);
+    weighed_ = std::make_unique<const PlannedRun>(run.weighed_by(classes_));
+  }
+
+  const PlannedRun& run() const { return weighed_ ? *weighed_ : whole_; }
+
+  // Of the judged phones.
+  double success() const {
+    constexpr std::size_t kBatches = 8;
+    if (whole_.is_steady()) return steady_reach(group_.coverage, group_.target_layer).chance.back();
+    return share_on_target(whole_, run().classes(), group_,
+                           Precision::for_groups_of(scenario_, kBatches));
+  }
+
+  // It leaves the worst phone's figures and the risks.
+  GroupPrediction means() const {
     constexpr std::size_t kPicks = 512;
-    if (run.is_steady()) {
-      while (streams_.size() < scenario.video.streams.size())
-        streams_.push_back(run.broadcast(0, streams_.size()));
-    } else {
-      picks_ = run.placed_picks(picks_for_each_group(scenario, run, kPicks));
-    }
-  }
-
-  const PlannedRun& run() const { return run_; }
-
-  // Each segment then counts by the phones that moves leave in the group.
-  void as_met_by(std::size_t group, const Attendance& attendance,
-                 const std::function<void(const Means&)>& use) const {
-    const std::vector<SizeClass> classes = classes_met_by(run_, group, attendance);
-    if (classes.empty()) return use(*this);
-    const PlannedRun weighed = run_.weighed_by(classes);
-    use(Means(scenario_, weighed));
-  }
-
-  // Up to layer `top`, over the phones up to that placement. It leaves the worst phone's figures.
-  GroupPrediction of(const Group& group, double coverage, std::uint32_t top) const {
-    constexpr std::size_t kBatches = 24;
-    const std::uint32_t target = group.target_layer;
-    if (streams_.empty()) {
-      const RunReach reach = sample_reach(run_, picks_, group, coverage, target);
-      return {.mean_success = reach.on_target,
-              .mean_certainty = target > 0 ? Certainty::kSampled : Certainty::kExact,
-              .mean_kbps = reach.bytes * 8 / scenario_.segment_ms,
-              .kbps_certainty = Certainty::kSampled};
-    }
-    Reach reach = reach_over(streams_[group.stream], group.loss, 0, coverage, top,
-                             Precision::for_groups_of(scenario_, kBatches));
-    reach.chance.resize(scenario_.video.layers() + 1);
-    return {.mean_success = reach.chance[target],
-            .mean_certainty = reach.certainty[target],
-            .mean_kbps = reach.mean_kbps(scenario_, group, run_.classes().front().sizes),
-            .kbps_certainty = std::ranges::max(reach.certainty)};
+    if (whole_.is_steady()) return steady_means();
+    const std::vector<PlacedPick> picks =
+        run().placed_picks(picks_for_each_group(scenario_, run(), kPicks));
+    const auto kbps_up_to = [&](double coverage) {
+      return sample_reach(run(), picks, group_, coverage, 0).bytes * 8 / scenario_.segment_ms;
+    };
+    const double kbps = kbps_up_to(1);
+    return {.mean_success = success(),
+            .mean_certainty = group_.target_layer > 0 ? Certainty::kSampled : Certainty::kExact,
+            .judged_kbps = group_.coverage < 1 ? kbps_up_to(group_.coverage) : kbps,
+            .mean_kbps = kbps,
+            .kbps_certainty = Certainty::kSampled};
   }
 
  private:
+  Reach steady_reach(double coverage, std::uint32_t top) const {
+    constexpr std::size_t kBatches = 24;
+    return reach_over(whole_.broadcast(0, group_.stream), group_.loss, 0, coverage, top,
+                      Precision::for_groups_of(scenario_, kBatches));
+  }
+
+  GroupPrediction steady_means() const {
+    const std::uint32_t top = scenario_.ladder_of(group_).layers();
+    const Reach all = steady_reach(1, top);
+    const Reach judged = group_.coverage < 1 ? steady_reach(group_.coverage, top) : all;
+    const LayerSizes& sizes = whole_.classes().front().sizes;
+    return {.mean_success = judged.chance[group_.target_layer],
+            .mean_certainty = judged.certainty[group_.target_layer],
+            .judged_kbps = judged.mean_kbps(scenario_, group_, sizes),
+            .mean_kbps = all.mean_kbps(scenario_, group_, sizes),
+            .kbps_certainty =
+                std::max(std::ranges::max(all.certainty), std::ranges::max(judged.certainty))};
+  }
+
   const Scenario& scenario_;
-  const PlannedRun& run_;
-  std::vector<Broadcast> streams_;
-  std::vector<PlacedPick> picks_;
+  const Group& group_;
+  const PlannedRun& whole_;
+  std::vector<SizeClass> classes_;
+  std::unique_ptr<const PlannedRun> weighed_;
 };
+
+// Each group's share of the outcomes.
+std::vector<double> shares_of_crowd(const Scenario& scenario, const Attendance& attendance) {
+  std::vector<double> shares;
+  double all = 0;
+  for (const Group& group : scenario.groups) {
+    double outcomes = attendance ? 0 : mean_phones(scenario, group);
+    for (std::uint32_t segment = 0; attendance && segment < scenario.segments; ++segment)
+      outcomes += attendance(group, segment);
+    all += shares.emplace_back(outcomes);
+  }
+  if (all == 0) return shares_of_crowd(scenario, {});
+  for (double& share : shares) share /= all;
+  return shares;
+}
 
 void add_risk(const Scenario& scenario, const PlannedRun& run, const Group& group,
               GroupPrediction& prediction) {
@@ -116,15 +130,13 @@ std::optional<double> least_success(const Scenario& scenario,
 
 std::vector<double> successes_when_sent(const Scenario& scenario, const PlannedRun& run,
                                         const Attendance& attendance) {
-  const Means means(scenario, run);
   std::vector<double> successes(scenario.groups.size());
   in_parallel(successes.size(), threads_for(run.block().size()), [&](std::size_t index) {
     const Group& group = scenario.groups[index];
-    means.as_met_by(index, attendance, [&](const Means& met) {
-      const double success = met.of(group, group.coverage, group.target_layer).mean_success;
-      const double shed = met.run().shed_share(scenario.target_in_plan(group));
-      successes[index] = run.is_steady() ? success : 1 - failure_when_sent(success, shed);
-    });
+    const MetRun met(scenario, run, group, attendance);
+    const double success = met.success();
+    const double shed = met.run().shed_share(scenario.target_in_plan(group));
+    successes[index] = run.is_steady() ? success : 1 - failure_when_sent(success, shed);
   });
   return successes;
 }
@@ -159,31 +171,28 @@ std::vector<GroupPrediction> predict_worst_phones(const Scenario& scenario, cons
 Prediction predict(const Scenario& scenario, const PlannedRun& run,
                    std::span<const Finding> findings, const Attendance& attendance) {
   Prediction prediction{predict_worst_phones(scenario, run, findings)};
-  const Means means(scenario, run);
   in_parallel(scenario.groups.size(), threads_for(run.block().size()), [&](std::size_t index) {
     const Group& group = scenario.groups[index];
     GroupPrediction& its = prediction.groups[index];
-    const std::uint32_t top = scenario.ladder_of(group).layers();
-    means.as_met_by(index, attendance, [&](const Means& met) {
-      const GroupPrediction all = met.of(group, 1, top);
-      const GroupPrediction judged = group.coverage < 1 ? met.of(group, group.coverage, top) : all;
-      its.mean_kbps = all.mean_kbps;
-      its.judged_kbps = judged.mean_kbps;
-      its.kbps_certainty = std::max(all.kbps_certainty, judged.kbps_certainty);
-      if (group.target_layer == 0) return;
-      // A visitor may meet only the peaks.
-      if (attendance && !run.is_steady() && judged.mean_success < its.worst_success) {
-        its.worst_success = judged.mean_success;
-        its.worst_certainty = judged.mean_certainty;
-      }
-      its.mean_success = std::max(judged.mean_success, its.worst_success);
-      its.mean_certainty = judged.mean_certainty;
-      add_risk(scenario, met.run(), group, its);
-    });
+    const MetRun met(scenario, run, group, attendance);
+    const GroupPrediction means = met.means();
+    its.mean_kbps = means.mean_kbps;
+    its.judged_kbps = means.judged_kbps;
+    its.kbps_certainty = means.kbps_certainty;
+    if (group.target_layer == 0) return;
+    // A visitor may meet only the peaks.
+    if (attendance && !scenario.moves.empty() && !run.is_steady() &&
+        means.mean_success < its.worst_success) {
+      its.worst_success = means.mean_success;
+      its.worst_certainty = means.mean_certainty;
+    }
+    its.mean_success = std::max(means.mean_success, its.worst_success);
+    its.mean_certainty = means.mean_certainty;
+    add_risk(scenario, met.run(), group, its);
   });
+  const std::vector<double> shares = shares_of_crowd(scenario, attendance);
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
-    prediction.mean_kbps += prediction.groups[index].mean_kbps *
-                            mean_phones(scenario, scenario.groups[index]) / scenario.phones();
+    prediction.mean_kbps += prediction.groups[index].mean_kbps * shares[index];
     prediction.risk =
         either(prediction.risk, prediction.groups[index].risk - prediction.groups[index].cell_risk);
   }

@@ -120,9 +120,15 @@ class Adviser {
         if (!tried.contains(index)) tried[index] = planned(candidates[index]);
         return tried[index] && tried[index]->risk <= risk;
       });
-      if (first) return tried[*first];
+      if (first) return on_own_sizes(tried[*first]);
     }
     return std::nullopt;
+  }
+
+  // The margin of `plan_for` may be spent already. Returns whether any were left to it.
+  bool plan_for_brief_events() {
+    channels_.insert(channels_.end(), brief_.begin(), brief_.end());
+    return !std::exchange(brief_, {}).empty();
   }
 
   std::optional<AdvisedRun> advise_planned_events() const {
@@ -141,8 +147,12 @@ class Adviser {
       const Planner planner(scenario);
       const Assessment found = assess(planner);
       if (!found.feasible) continue;
-      AdvisedRun advice{scenario, found.risk, planner.scenario().spread().ms,
-                        planner.scenario().coding.modes, found.mean_kbps};
+      AdvisedRun advice{scenario,
+                        found.risk,
+                        planner.scenario().spread().ms,
+                        planner.scenario().coding.modes,
+                        found.mean_kbps,
+                        most_layers_sent(planner.memory().run())};
       if (found.risk <= kAdvisedRisk) return advice;
       if (!first) first = std::move(advice);
     }
@@ -153,6 +163,17 @@ class Adviser {
   const Channels& left_out() const { return left_out_; }
 
  private:
+  // Fixed packets were planned for the largest sizes, which have the highest bitrate too.
+  std::optional<AdvisedRun> on_own_sizes(std::optional<AdvisedRun> advice) const {
+    if (!advice || advice->scenario.coding.packets.empty() || size_classes(free_).size() == 1)
+      return advice;
+    Scenario scenario = advice->scenario;
+    scenario.video = free_.video;
+    scenario.video.capped = false;
+    advice->mean_kbps = assess(Planner(scenario)).mean_kbps;
+    return advice;
+  }
+
   std::optional<Scenario> smallest_plan() {
     const Scenario fixed = fit_for_fixed_packets(free_);
     while (!channels_.empty()) {
@@ -276,7 +297,7 @@ class Adviser {
   const Scenario was_;
   const Scenario free_;
   Channels channels_;
-  const Channels brief_;
+  Channels brief_;
   Channels left_out_;
 };
 
@@ -285,8 +306,17 @@ class Adviser {
 RunAdvice advise(const Scenario& scenario) {
   Adviser adviser(scenario);
   RunAdvice advice{adviser.advise(), adviser.left_out()};
-  if (advice.advised && !advice.advised->scenario.coding.packets.empty() && advice.left_out.empty())
-    advice.with_planned_events = adviser.advise_planned_events();
+  const auto risk_of = [](const std::optional<AdvisedRun>& run) { return run ? run->risk : 2; };
+  if (advice.advised && advice.advised->risk > kAdvisedRisk && adviser.plan_for_brief_events()) {
+    RunAdvice wider{adviser.advise(), adviser.left_out()};
+    if (risk_of(wider.advised) < risk_of(advice.advised)) advice = std::move(wider);
+  }
+  const bool mends = risk_of(advice.advised) <= kAdvisedRisk;
+  const bool fixes_packets = advice.advised && !advice.advised->scenario.coding.packets.empty();
+  if (mends && !fixes_packets && advice.left_out.empty()) return advice;
+  std::optional<AdvisedRun> planned = adviser.advise_planned_events();
+  if (planned && (!advice.advised || !advice.left_out.empty())) return {std::move(planned)};
+  advice.with_planned_events = std::move(planned);
   return advice;
 }
 

@@ -6,6 +6,8 @@
 //    in the scenario, with a dense code. Layers that nobody is promised keep their packets.
 // 3. Plan that scenario, and certify the plan on every channel. Add slots until all keep their
 //    promises, at a small risk if that can be had.
+// 4. Brief events are left to the margin of `plan_for`, unless the risk then stays high.
+// 5. Tell the planner of the events instead. That is the advice if nothing else serves every group.
 #pragma once
 
 #include <cstdint>
@@ -28,7 +30,7 @@ struct AdvisedRun {
   // As the scenario gives them, or as the planner then chooses them for the whole run.
   std::uint32_t spread_ms = 0;
   std::vector<std::uint8_t> modes;
-  // Outside events.
+  // Outside unplanned events.
   double mean_kbps = 0;
   // The most that any segment sends.
   std::uint32_t layers_sent = 0;
@@ -38,8 +40,8 @@ struct RunAdvice {
   std::optional<AdvisedRun> advised;
   // The channels for which no budget is enough.
   std::vector<EventChannel> left_out;
-  // If `advised` fixes the packets for events: the same with those events planned instead. Its
-  // bitrate is that of the whole run.
+  // If `advised` fixes the packets for events, or keeps a high risk: the same with those events
+  // planned instead. Its bitrate is that of the whole run.
   std::optional<AdvisedRun> with_planned_events;
 };
 

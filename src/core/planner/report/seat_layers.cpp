@@ -24,8 +24,17 @@ std::vector<SeatLayer> best_seats_first(const Scenario& scenario, const Group& g
     const double place = placement(scenario.seed, phone);
     seats.push_back({phone, map.at(place), place < group.coverage});
   }
-  std::ranges::stable_sort(seats, std::greater(), &SeatLayer::sinr_db);
+  std::ranges::stable_sort(
+      seats, {}, [&](const SeatLayer& one) { return placement(scenario.seed, one.seat); });
   return seats;
+}
+
+// A phone has one placement, among the seats and in every range of losses.
+LossModel channel_at(const Scenario& scenario, const Group& group, const SeatMap& map,
+                     const SeatLayer& seat, std::int64_t rank) {
+  const double width = map.is_range ? 0 : 1.0 / map.sinr_db.size();
+  const double from = map.is_range ? placement(scenario.seed, seat.seat) : width * rank;
+  return with_ranges_between(at_sinr(group.loss, seat.sinr_db), from, from + width);
 }
 
 }  // namespace
@@ -35,9 +44,10 @@ std::vector<SeatLayer> seat_layers(const Scenario& scenario, const Group& group,
   if (!group.loss.radio) return {};
   const RadioLink& radio = *group.loss.radio;
   std::vector<SeatLayer> seats = best_seats_first(scenario, group, *radio.seats);
-  Group alone{.phones = 1, .stream = group.stream};
+  // No move changes what one seat gets.
+  Group alone{.first_phone = scenario.phones(), .phones = 1, .stream = group.stream};
   const auto keeps_at = [&](std::int64_t index) {
-    alone.loss = at_sinr(group.loss, seats[index].sinr_db);
+    alone.loss = channel_at(scenario, group, *radio.seats, seats[index], index);
     return keeps(alone);
   };
   // Only a seat that keeps a layer can keep the next.

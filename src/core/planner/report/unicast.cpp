@@ -6,6 +6,7 @@
 #include <limits>
 #include <map>
 #include <numeric>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -26,12 +27,26 @@ struct UnicastLink {
   std::vector<double> arrivals;
 };
 
+// Each stands for a stretch of placements that is narrow, in its share and in a table's SINR.
 std::vector<WeightedPhone> typical_phones(const Group& group) {
   constexpr int kInRange = 200;
+  constexpr double kAlikeDb = 0.02;
   std::vector<WeightedPhone> phones = kinds_of_phone(group.loss, 0, group.coverage);
   if (!phones.empty()) return phones;
-  for (int index = 0; index < kInRange; ++index)
-    phones.push_back({{&group.loss, group.coverage * (index + 0.5) / kInRange}, 1.0 / kInRange});
+  std::set<double> ends;
+  for (int index = 1; index <= kInRange; ++index) ends.insert(group.coverage * index / kInRange);
+  if (group.loss.radio && !group.loss.radio->seats->is_range) {
+    const std::vector<double>& seats = group.loss.radio->seats->sinr_db;
+    for (std::size_t seat = 0, first = 0; seat < seats.size(); ++seat) {
+      if (seats[first] - seats[seat] < kAlikeDb) continue;
+      first = seat;
+      ends.insert(std::min(1.0 * seat / seats.size(), group.coverage));
+    }
+  }
+  for (double begin = 0; const double end : ends) {
+    phones.push_back({{&group.loss, std::midpoint(begin, end)}, (end - begin) / group.coverage});
+    begin = end;
+  }
   return phones;
 }
 

@@ -5,8 +5,9 @@
 
 namespace layercast::inline planner {
 
-// With the spread, the edge and the modes of fixed bearers that suit the neediest of the planned
-// events. They are the same for any budget. Nothing if no such event touches a segment.
+// With the spread and the edge that suit the neediest of the planned events, and the modes of fixed
+// bearers in which the whole run needs least. They are the same for any budget. Nothing if no such
+// event touches a segment.
 std::optional<Scenario> settled_for_events(const Scenario& scenario);
 
 }  // namespace layercast::inline planner

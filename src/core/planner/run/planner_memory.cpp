@@ -8,7 +8,6 @@
 #include "core/planner/run/best_bitrate.h"
 #include "core/planner/run/code_choice.h"
 #include "core/scenario/cap.h"
-#include "core/scenario/moves.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -214,11 +213,11 @@ std::optional<std::uint32_t> Planner::Memory::min_slots() {
   return smallest_budgets(problem_, lower).back().slots().value_or(*for_the_mean);
 }
 
-Attendance Planner::Memory::attendance() const {
-  if (part_ || given_.moves.empty()) return part_;
-  return [this](std::size_t group, std::uint32_t segment) {
-    return phone_segments(given_, given_.groups[group], Range::only(segment));
-  };
+RangeSet Planner::Memory::served_segments() const {
+  RangeSet served = given_.planned_segments();
+  for (const StruckSegments& struck : struck_by_planned_events(given_))
+    served = served.without(struck.segments);
+  return served;
 }
 
 const Decision& Planner::Memory::decision() {

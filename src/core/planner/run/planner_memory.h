@@ -50,9 +50,9 @@ class Planner::Memory {
   const Scenario& assumed() const { return assumed_; }
   const Problem& problem() const { return problem_; }
   const Scenario& settled();
-  // By the scenario's moves, unless it is only one part of a run. It changes no plan.
-  Attendance attendance() const;
-  void serve_only(Attendance part) { part_ = std::move(part); }
+  // Those that are sent by its plans, and the phones in them. Neither changes a plan.
+  RangeSet served_segments() const;
+  Attendance attendance() const { return attendance_in(given_, served_segments()); }
 
   // Of the same scenario with `plan_for` at `promise`. This one, if that is no change.
   Memory& without_margin();
@@ -101,7 +101,6 @@ class Planner::Memory {
   Scenario assumed_;
   Problem problem_;
   std::optional<Decision> hinted_;
-  Attendance part_;
   MadeOnce<std::unique_ptr<Memory>> without_margin_;
   MadeOnce<std::shared_ptr<Memory>> most_cut_;
   // For each segment, and for the run's mean.

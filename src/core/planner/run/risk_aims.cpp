@@ -1,12 +1,14 @@
 #include "core/planner/run/risk_aims.h"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <utility>
 
 #include "core/base/parallel.h"
 #include "core/planner/evaluation/group_failure.h"
 #include "core/planner/probability/chance.h"
+#include "core/planner/run/attempts.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/prices.h"
 #include "core/planner/segment/planned_run.h"
@@ -87,6 +89,37 @@ std::vector<double> shares_of_risk(const Policy& policy, std::span<const GroupFa
   return shares;
 }
 
+// The promises that must bind too, for the groups that do not steer to leave no more than `risk`.
+// The riskiest come first and may help the others, so the binding ones at most double.
+std::vector<std::uint32_t> promises_at_risk(const Policy& policy,
+                                            std::span<const GroupFailure> failures, double risk) {
+  const Scenario& scenario = policy.problem().scenario();
+  const std::span<const Promise> promises = policy.problem().promises();
+  std::map<std::size_t, std::pair<double, std::uint32_t>> lossiest;
+  for (std::uint32_t index = 0; index < promises.size(); ++index) {
+    auto& known = lossiest[promises[index].group];
+    known = std::max(known, {promises[index].mean_loss(), index});
+  }
+  for (const std::uint32_t binding : policy.tables->binding_promises())
+    lossiest.erase(promises[binding].group);
+  std::vector<std::pair<double, std::uint32_t>> ranked;
+  double left = 0;
+  for (const auto& [group, promise] : lossiest) {
+    const double its = run_risk(scenario, scenario.groups[group], failures[group]);
+    if (its <= least_useful_risk(scenario, failures[group])) continue;
+    ranked.emplace_back(its, promise.second);
+    left += its;
+  }
+  std::ranges::sort(ranked, std::greater());
+  std::vector<std::uint32_t> more;
+  for (const auto& [its, promise] : ranked) {
+    if (left <= risk || more.size() >= policy.terms.size()) break;
+    more.push_back(promise);
+    left -= its;
+  }
+  return more;
+}
+
 }  // namespace
 
 std::vector<double> allowed_by_risk(const Policy& policy) {
@@ -117,6 +150,16 @@ bool RiskAims::learn_from(Policy chosen) {
   const std::vector<GroupFailure> failures = failures_under(chosen);
   std::vector<GroupFailure> patterns = patterns_of(scenario, failures);
   // Only the groups that steer can be helped.
+  if (const auto more =
+          promises_at_risk(chosen, failures, risk_ * (kAcceptedRisk / kRiskAimedAt - 1));
+      !more.empty()) {
+    std::vector<std::uint32_t> binding = start_.tables->binding_promises();
+    binding.insert(binding.end(), more.begin(), more.end());
+    start_ = calibrated(start_.with_tables(start_.tables->order(), std::move(binding)));
+    shares_ = shares_of_risk(start_, patterns_.front());
+    aim();
+    return true;
+  }
   std::vector<double> risks(failures.size());
   for (std::size_t binding = 0; binding < chosen.terms.size(); ++binding) {
     const std::size_t group = chosen.tables->promise(binding).group;

@@ -18,12 +18,6 @@
 namespace layercast::inline planner {
 namespace {
 
-// Whether a search may end at no more than `rival`, where the tables expect this.
-bool may_match(double expected, double rival, double times = 1.1) {
-  constexpr double kRounding = 4;
-  return expected <= times * rival + kRounding;
-}
-
 // All of a few. Of many, the one with the highest mean loss for each group, or else for each
 // target.
 std::vector<std::uint32_t> likely_to_bind(const Problem& problem) {
@@ -35,8 +29,7 @@ std::vector<std::uint32_t> likely_to_bind(const Problem& problem) {
     const std::size_t kind = promises.size() <= kFew                    ? index
                              : problem.scenario().groups.size() <= kFew ? promise.group
                                                                         : promise.end;
-    const PhoneModel& phone = promise.phones.back().phone;
-    worst[kind] = std::max(worst[kind], {1 + mean_loss(*phone.loss, phone.placement), index});
+    worst[kind] = std::max(worst[kind], {1 + promise.mean_loss(), index});
   }
   std::vector<std::uint32_t> binding;
   binding.reserve(worst.size());

@@ -51,6 +51,12 @@ inline std::optional<std::uint32_t> larger_budget(std::optional<std::uint32_t> o
   return one && other ? std::max(one, other) : std::nullopt;
 }
 
+// Whether a search may end at no more than `rival`, where the tables expect this.
+inline bool may_match(double expected, double rival, double times = 1.1) {
+  constexpr double kRounding = 4;
+  return expected <= times * rival + kRounding;
+}
+
 // The first is with the spread that needs least, if none is fixed. A second is under the
 // restriction that needs least, if that is less still.
 std::vector<SmallestBudget> smallest_budgets(const Problem& problem, const BudgetRequest& request);

@@ -2,12 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 #include <numeric>
 
 #include "core/base/random.h"
 #include "core/planner/probability/chance.h"
-#include "core/scenario/source.h"
 
 namespace layercast::inline planner {
 
@@ -122,17 +120,6 @@ std::size_t PlannedRun::typical(std::size_t layer, double quantile) const {
     if ((quantile -= importance_[index]) < 0) break;
   }
   return found;
-}
-
-std::vector<std::vector<std::uint32_t>> segments_by_class(const PlannedRun& run) {
-  const Problem& problem = run.policy().problem();
-  std::vector<std::vector<std::uint32_t>> segments(run.classes().size());
-  if (run.classes().data() != problem.classes().data()) return segments;
-  std::map<LayerSizes, std::size_t> classes;
-  for (const SizeClass& each : run.classes()) classes.emplace(each.sizes, classes.size());
-  for (std::uint32_t segment = 0; segment < problem.scenario().segments; ++segment)
-    segments[classes.at(layer_sizes(problem.scenario(), segment))].push_back(segment);
-  return segments;
 }
 
 }  // namespace layercast::inline planner

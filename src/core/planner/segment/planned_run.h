@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -21,9 +20,6 @@ struct Pick {
 struct PlacedPick : Pick {
   std::shared_ptr<const PlacedSegment> segment;
 };
-
-// The phones of a group that a run serves in one of its segments. Empty if that never changes.
-using Attendance = std::function<double(std::size_t group, std::uint32_t segment)>;
 
 // It refers to the classes: all of a problem's, or strata of them.
 class PlannedRun {
@@ -69,8 +65,5 @@ class PlannedRun {
   std::vector<double> importance_;
   std::vector<std::size_t> by_need_;
 };
-
-// For each of the run's classes. None if those are only strata.
-std::vector<std::vector<std::uint32_t>> segments_by_class(const PlannedRun& run);
 
 }  // namespace layercast::inline planner

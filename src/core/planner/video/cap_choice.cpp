@@ -60,13 +60,14 @@ class CapSearch {
   std::uint32_t grain() const { return 1 + scenario_.budget / kParts; }
 
   std::uint32_t highest() {
-    // No weights are so wrong that more would fit.
-    constexpr double kOutOfReach = 1.3;
     const SmallestBudget needed = least();
     const std::uint32_t budget = scenario_.budget;
     if (!needed.fits(budget)) return lowest_;
-    const double in_proportion = 1.0 * lowest_ * budget / needed.policy.budget;
-    if (uncut_ < kOutOfReach * in_proportion && has_room(uncut_)) return uncut_;
+    // A search that stops at the budget rules the whole video out sooner.
+    Scenario whole = scenario_;
+    whole.video.cap->slots = uncut_;
+    whole.shed_peaks = false;
+    if (has_room_for(whole) && has_room(uncut_)) return uncut_;
     const std::uint32_t most = std::clamp(
         slots_for_cap(*scenario_.video.cap, needed.policy.at_budget(budget)), lowest_, uncut_);
     const auto fits_without = [&](std::int64_t slots) { return has_room(most - slots); };

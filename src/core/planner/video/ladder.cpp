@@ -25,6 +25,13 @@ Scenario at_mean_sizes(Scenario scenario) {
   return scenario;
 }
 
+std::uint32_t most_layer_bytes(const Scenario& scenario) {
+  std::uint32_t packet_bytes = scenario.packet_bytes;
+  for (const Mode& mode : scenario.modes)
+    packet_bytes = std::min<std::uint32_t>(packet_bytes, mode.packet_bytes);
+  return kMaxLayerPackets * packet_bytes;
+}
+
 // It searches the bytes of the largest layer, from the most that the limits allow.
 std::optional<LayerSizes> highest_ladder(const Scenario& scenario) {
   constexpr std::int64_t kParts = 400;
@@ -32,9 +39,7 @@ std::optional<LayerSizes> highest_ladder(const Scenario& scenario) {
   const LayerSizes mean = steady.video.sizes.front();
   const std::int64_t now = std::ranges::max(mean);
   if (now == 0) return std::nullopt;
-  std::int64_t most = std::int64_t{kMaxLayerPackets} * steady.packet_bytes;
-  for (const Mode& mode : steady.modes)
-    most = std::min(most, std::int64_t{kMaxLayerPackets} * mode.packet_bytes);
+  const std::int64_t most = most_layer_bytes(steady);
 
   const std::optional<std::uint32_t> needed = min_budget(steady);
   const std::int64_t guess = std::min(most, now * steady.budget / needed.value_or(steady.budget));

@@ -10,8 +10,11 @@ namespace layercast::inline planner {
 // With the uncut video's mean sizes in every segment, and the packets left to the planner.
 Scenario at_mean_sizes(Scenario scenario);
 
+// The limit on a layer's packets holds in every mode.
+std::uint32_t most_layer_bytes(const Scenario& scenario);
+
 // In the proportions of those, to 0.25%. They have been planned and certified in the scenario's
-// budget. Nothing if no video fits.
+// budget. No layer goes beyond that limit. Nothing if no video fits.
 std::optional<LayerSizes> highest_ladder(const Scenario& scenario);
 
 }  // namespace layercast::inline planner

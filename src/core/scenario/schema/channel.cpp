@@ -65,7 +65,7 @@ std::vector<ModeLoss> read_mode_losses(const Setting& table, const Scenario& sce
   std::vector<ModeLoss> modes;
   for (const std::string_view name : names) {
     ModeLoss& mode = modes.emplace_back();
-    if (losses[name]) mode.extra = read_loss_range(losses[name]);
+    if (losses[name]) mode.extra.add(read_loss_range(losses[name]));
     if (traces[name]) mode.trace = attachments.read_trace(traces[name]);
   }
   return modes;

@@ -246,14 +246,30 @@ void assume_channels_of(const Setting& document, const Setting& changed, Scenari
   }
   const std::vector<Setting> events =
       document["event"] ? document["event"].list(kMaxEvents) : std::vector<Setting>();
+  std::vector<ChannelEvent> only_expected;
   for (std::size_t index = 0; index < scenario.events.size(); ++index) {
-    if (!scenario.events[index].planned) continue;
+    ChannelEvent& event = scenario.events[index];
+    if (!event.planned) continue;
     // Events have no names, so after one is taken out nothing says which is which.
     if (index >= events.size() || scenario.events.size() < events.size()) {
       document["event"].refuse("the file has other events, so planned event " +
                                std::to_string(index + 1) + " has no channel to freeze");
     }
-    scenario.events[index].assumed = read_event_channel(events[index], believed, attachments);
+    ChannelEvent written = read_event(events[index], believed, attachments);
+    if (written.at_s == event.at_s && written.for_s == event.for_s &&
+        std::ranges::is_permutation(written.groups, event.groups)) {
+      event.assumed = written.loss;
+      continue;
+    }
+    // The planner expects an event that loses nothing, and the phones meet one that it does not.
+    written.assumed = std::exchange(written.loss, {});
+    written.planned = std::exchange(event.planned, false);
+    only_expected.push_back(std::move(written));
+  }
+  std::ranges::move(only_expected, std::back_inserter(scenario.events));
+  if (scenario.events.size() > kMaxEvents) {
+    document["event"].refuse("a frozen event that is moved counts twice, and the limit is " +
+                             counted(kMaxEvents, "event"));
   }
   scenario.assumption = Assumption::kFrozen;
 }

@@ -130,7 +130,7 @@ TEST(GroupMean, TheBitrateIsRightWithManyGroupsAndIsThatOfTheJudgedPhones) {
   const Assessment assessment = assess(Planner(scenario));
   EXPECT_NEAR(assessment.mean_kbps / kbps_up_to(0.5), 1, 0.01);
   EXPECT_NEAR(assessment.groups[1].judged_kbps / kbps_up_to(0.25), 1, 0.01);
-  EXPECT_EQ(assessment.groups[1].kbps_certainty, Certainty::kExact);
+  EXPECT_EQ(assessment.groups[1].kbps_certainty, Certainty::kSampled);
 }
 
 }  // namespace

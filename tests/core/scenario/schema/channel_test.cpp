@@ -34,8 +34,8 @@ TEST_F(Load, AModeThatAGroupDoesNotNameAddsNoLoss) {
       with({kModes, "group.*.mode_loss.64qam-0.7=[0.3,0.9]", "coding.mode=64qam-0.7"});
   EXPECT_EQ(scenario.packet_bytes, 1100);
   EXPECT_THAT(scenario.coding.modes, ElementsAre(1, 1));
-  EXPECT_EQ(scenario.groups[0].loss.modes.at(0).extra.worst, 0);
-  EXPECT_EQ(scenario.groups[0].loss.modes.at(1).extra.best, 0.3);
+  EXPECT_EQ(scenario.groups[0].loss.modes.at(0).extra.ends().worst, 0);
+  EXPECT_EQ(scenario.groups[0].loss.modes.at(1).extra.ends().best, 0.3);
 }
 
 TEST_F(Load, MistakesInModesAreNamed) {

@@ -1,0 +1,92 @@
+"""Figures allow for every seat, group, stream and mode."""
+
+import csv
+import math
+
+from cases.harness.case import TMP, conclude, write
+from cases.harness.claims import layercast, rival
+from cases.harness.commands import call
+from cases.marks import case
+from cases.planning.scenarios import LTE, at_min_budget, group, scenario
+
+
+@case("T708")
+def test_spare_slots_lower_the_risk_of_a_small_group_among_many():
+    stands = [group(f"s{n}", 400, loss=0.3 - 0.01 * n, burst_ms=40) for n in range(16)]
+    file = scenario(
+        budget=300,
+        packet_bytes=100,
+        video={"layer_kbps": [30, 100, 200, 400]},
+        group=[*stands, group("box", 3, loss=0.295, burst_ms=40)],
+    )
+    risk = layercast("plan", file)["risk"]
+    conclude(risk < 1e-3, f"the risk is {risk:.2g} in four times the smallest budget")
+
+
+@case("T808")
+def test_a_seat_has_its_own_place_in_a_range_of_losses():
+    """At the smallest budget, the covered seats keep the target and the worst do not."""
+    file = scenario(
+        carrier=LTE,
+        video={"layer_kbps": [2000]},
+        group=[group("a", 500, sinr_db=[20, 28], fading=False, loss=[0, 0.4], coverage=0.5)],
+    )
+    layercast("plan", file, at_min_budget(file), f"--seats={TMP / 'seats.csv'}")
+    seats = list(csv.DictReader((TMP / "seats.csv").read_text().splitlines()))
+    judged = [(float(seat["sinr_db"]), seat["layer"]) for seat in seats]
+    wrong = sum(sinr > 24 if layer == "0" else sinr < 23 for sinr, layer in judged)
+    conclude(wrong == 0, f"{wrong} of {len(seats)} seats are far off")
+
+
+@case("T809")
+def test_block_fecs_overhead_counts_every_stream():
+    file = scenario(
+        budget=200,
+        stream=[{"name": name, "layer_packets": [30]} for name in "xy"],
+        group=[group("a", 3000, loss=0.1, watches={"x": 0.5, "y": 0.5})],
+    )
+    row = rival(layercast("plan", file, "--compare"), "block-fec")
+    conclude(math.isclose(row["overhead"], row["min_budget"] / 60 - 1, abs_tol=1e-3), str(row))
+
+
+@case("T814")
+def test_unicast_pays_for_a_rare_bad_seat():
+    seats = 999 * [20] + [-8]
+    write("walk.csv", seats)
+    file = scenario(
+        budget=200,
+        protect="group",
+        mode=[{"name": "only", "packet_bytes": 500, "sinr_db": 2.5}],
+        video={"layer_packets": [40]},
+        group=[group("a", 40000, sinr_db={"file": "walk.csv"}, fading={"doppler_hz": 5})],
+    )
+    slots = rival(layercast("plan", file, "--compare"), "unicast")["slots_per_phone"]
+    true = sum(40 * math.exp(10 ** ((2.5 - 0.26 - sinr) / 10)) for sinr in seats) / len(seats)
+    conclude(abs(slots / true - 1) < 0.1, f"{slots:.1f} slots for each phone, for {true:.1f}")
+
+
+@case("T921")
+def test_ladder_does_not_take_the_limit_on_packets_for_the_budget():
+    file = scenario(
+        segment_ms=2000,
+        carrier=LTE | {"mhz": 5, "mcs": [4, 20]},
+        video={"layer_kbps": [500]},
+        group=[group("a", 100, sinr_db=30, fading=False)],
+    )
+    done = call("ladder", file)
+    conclude(done.returncode == 2 and "mcs-4" in done.stderr, done.stdout + done.stderr)
+
+
+@case("T714")
+def test_a_mean_that_is_interpolated_is_not_marked_exact():
+    def mark(loss):
+        file = scenario(
+            budget=42,
+            video={"layer_packets": [38]},
+            coding={"scheme": "systematic", "packets": 42},
+            group=[group("a", 3000, loss=loss)],
+        )
+        return layercast("plan", file)["groups"][0]["mean_success_is"]
+
+    marks = mark(0.15), mark([0, 0.4])
+    conclude(marks == ("exact", "sampled"), f"one loss and a range are marked {marks}")
