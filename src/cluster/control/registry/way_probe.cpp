@@ -3,7 +3,7 @@
 namespace layercast::inline control {
 
 WayProbe::WayProbe(Network& network, const Node& node, const Location& theirs) {
-  const auto probe = [&](const Location& location, std::function<void()> answered) {
+  const auto probe = [&](const Location& location, const std::function<void()>& answered) {
     const Node fixed{node.role, node.index, location.address, location.first_port};
     return network.dial(fixed, kProbeService, {.opened = [node, location, answered] {
                           node.note_location(location);

@@ -49,7 +49,7 @@ SupervisedNode::~SupervisedNode() {
   ask_to_end();
   const Instant limit = BootClock::now() + kTimeToEnd;
   while (child_ && !child_->poll() && BootClock::now() < limit) std::this_thread::sleep_for(2ms);
-  child_.reset();
+  end_child();
   for (const pid_t group : groups_) {
     while (TEMP_FAILURE_RETRY(waitpid(-group, nullptr, 0)) > 0) {
     }
@@ -83,6 +83,14 @@ void SupervisedNode::start(const std::vector<int>& cpus) {
   if (paused_.holds()) signal_group(SIGSTOP);
 }
 
+// The node's own children die with it, but not one that was stopped before it could ask for that.
+void SupervisedNode::end_child() {
+  if (!child_) return;
+  const pid_t group = child_->pid();
+  child_.reset();
+  kill(-group, SIGKILL);
+}
+
 void SupervisedNode::start_after(Duration delay) {
   restart_ = loop_.after(delay, [this] {
     try {
@@ -97,7 +105,7 @@ void SupervisedNode::start_after(Duration delay) {
 void SupervisedNode::check() {
   const std::optional<Ending> ending = child_ ? child_->poll() : std::nullopt;
   if (!ending) return;
-  child_.reset();
+  end_child();
   const bool settled = BootClock::now() - started_ > kSettled;
   patience_ = settled ? 0ms : std::clamp(2 * patience_, kShortestWait, kLongestWait);
   start_after(patience_);
@@ -108,7 +116,7 @@ void SupervisedNode::strike(FaultKind kind, Duration length) {
   switch (kind) {
     case FaultKind::kKill:
     case FaultKind::kRestart:
-      child_.reset();
+      end_child();
       return apply_for(down_, length, [this] { start_after(0ms); });
     case FaultKind::kPause:
       signal_group(SIGSTOP);

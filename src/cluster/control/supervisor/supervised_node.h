@@ -54,6 +54,7 @@ class SupervisedNode {
   };
 
   void start(const std::vector<int>& cpus);
+  void end_child();
   void start_after(Duration delay);
   void apply_for(ActiveFault& fault, Duration length, std::function<void()> undo);
   void tell_cut();
