@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 #include <set>
 #include <utility>
 
@@ -322,8 +323,8 @@ void Reporter::submit(Report report) {
 void Reporter::note_spool_opened() {
   if (std::exchange(spool_was_open_, true)) {
     dial_collectors();
-  } else if (progress_.found()) {
-    submit_drafts(progress_.found()->progress);
+  } else {
+    inherit();
   }
   // A damaged spool may have lost it.
   if (incarnation_ != 0 && lineage_.progress()->incarnation.id == incarnation_) {
@@ -331,6 +332,16 @@ void Reporter::note_spool_opened() {
   }
   give();
   save();
+}
+
+// Only the collectors can say which of the spool's reports they hold.
+void Reporter::inherit() {
+  const Instant now = BootClock::now();
+  for (const ReportKey& key : spool_.held().earliest(std::numeric_limits<std::uint32_t>::max())) {
+    sealed_at_.try_emplace(key, now);
+  }
+  note_acknowledgements();
+  if (progress_.found()) submit_drafts(progress_.found()->progress);
 }
 
 void Reporter::dial_collectors() {

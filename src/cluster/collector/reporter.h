@@ -111,8 +111,12 @@ class Reporter {
   // The collectors, apart from this node and the towers, that it has heard without a break since.
   CollectorSet heard_since(Instant instant) const;
 
-  // Reports made since construction that two collectors do not hold yet.
+  // Its own reports and its predecessors' that two collectors are not yet known to hold.
   std::size_t unacknowledged() const { return sealed_at_.size(); }
+  // There are none, and the spool has been read if it can be.
+  bool has_delivered_all() const {
+    return sealed_at_.empty() && (spool_was_open_ || !trouble().empty());
+  }
 
   // Two collectors have been heard since then, and all that was made until then is acknowledged.
   bool is_in_touch_since(Instant instant) const;
@@ -130,6 +134,7 @@ class Reporter {
   void submit_drafts(const IncarnationProgress& of);
   void fill_in(Batch& batch);
   void note_spool_opened();
+  void inherit();
   // Nodes may move, so it is called again and again.
   void note_machines();
   void dial_collectors();

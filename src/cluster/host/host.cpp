@@ -91,7 +91,7 @@ class Host final : public Role {
     });
   }
 
-  bool has_left() const override { return !run_ && reporter_.unacknowledged() == 0; }
+  bool has_left() const override { return !run_ && reporter_.has_delivered_all(); }
 
  private:
   void say_goodbye() {

@@ -155,6 +155,21 @@ TEST_F(Collectors, TenTimesTheMarksMakeNoLongerList) {
   EXPECT_TRUE(copy.checked_segment(kRun, kIncarnationRecord).as_listed);
 }
 
+// V26.
+TEST_F(Collectors, ASuccessorOwesWhatItFindsInTheSpool) {
+  RunningReporter host(cluster, "host-1");
+  host.reporter->begin(kRun, 0);
+  host.report({0, 20});
+  ASSERT_TRUE(eventually([&] { return on_disk(spool_file()) == 21; }));
+  host.reporter.emplace(host.context);
+  EXPECT_FALSE(host.reporter->has_delivered_all());
+  ASSERT_TRUE(eventually([&] { return host.reporter->unacknowledged() == 21; }));
+  start(0);
+  start(1);
+  ASSERT_TRUE(eventually([&] { return host.reporter->has_delivered_all(); }));
+  EXPECT_EQ(on_disk(file_of(0)) + on_disk(file_of(1)), 42);
+}
+
 // S481.
 TEST_F(Collectors, ASuccessorReportsTheDraftsThatGotNoBatch) {
   start_all();
