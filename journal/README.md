@@ -8,7 +8,7 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | Page | Decides |
 |---|---|
 | [Baseline](baseline.md) | The version that later ones are measured against |
-| [Open bugs](open-bugs.md) | What is left to fix, and the unfinished patches |
+| [Open bugs](open-bugs.md) | Which open bugs have no case yet |
 | [Kernels](kernels.md) | How packets are multiplied and hashed on each instruction set |
 | [Codes](codes.md) | Which code makes decoding cheap |
 | [Groups](code-groups.md) | Cheap rows at the smallest budget: groups or graded XOR, and how the planner picks them |

@@ -26,3 +26,9 @@ A host that hears the thawed tower before any sound peer still takes back too mu
 ## Test
 
 `tests/cases`, case B320. `Leaps.ATowersLapseTakesBackNothingThatASoundPeerConfirmed`.
+
+## Still open, with no case
+
+- As of c1d3c1c7, by reading, and not reproduced: A peer that was behind and has restarted vouches wrongly for a host's clock. A relay that freezes
+  just after its child, for as long, passes on a reading that looks too young. The reverse error can make a sound run `broken`.
+- Fix (not tried): A process vouches only for times after its own start. Tie a reading to a question that the host asked after the decode.

@@ -22,3 +22,7 @@ None. A unit between words that are all in capitals, with nothing to part them, 
 ## Test
 
 `tests/cases`, case B40.
+
+## What is left
+
+[KA35](KA35-unit-within-capitals.md).

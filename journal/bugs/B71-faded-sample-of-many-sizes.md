@@ -27,3 +27,9 @@ A run of over about 60 different sizes, on a trace under shared fades, gets the 
 ## Test
 
 `Audit/Motley/4` and `Audit/MotleyWithoutShedding/4`, which must end within the unit tests' time limit.
+
+## Still open, with no case
+
+- As of c1d3c1c7, by reading, and not reproduced: A trace under shared fades, with over 60 sizes or a strict promise, gets a loose proof: a sixth more
+  slots, and far more under heavy fades. Slow fading with a line of sight can ask for 15 times too many packets, or be refused.
+- Fix (not tried): Sample only the few sizes that set the budget. Say in `plan` that the answer is loose.

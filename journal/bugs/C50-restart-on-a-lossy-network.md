@@ -39,3 +39,9 @@ The timer of 10 ms takes Linux 6.15, as the store's does. On an older kernel a l
 ## Test
 
 `tests/cases`, case C50, which depends on chance. `Dials.DoNotWaitForTheKernelToRepeatALostSyn`.
+
+## Still open, with no case
+
+- As of c1d3c1c7, by reading, and not reproduced: Under 18% loss, a host's restart can leave the run `incomplete` before Linux 6.15. Debian 12 and 13
+  both have older kernels, and none was tried. Its unreported gaps were never traced. It weakens D29.
+- Fix (not tried): Repeat the first exchanges over UDP, or race whole handshakes. Test with the option turned off.

@@ -22,3 +22,7 @@ Duplicates right after an outage still shorten it: here by 2 of 1,000.
 ## Test
 
 `tests/cases`, case F4.
+
+## What is left
+
+[KA33](KA33-duplicates-shorten-an-outage.md).

@@ -29,3 +29,10 @@ One more thread in each tower and host. A parent syncs once for each child and s
 ## Test
 
 `tests/cases`, case J209. `ChildProgress.OutlastsTheParentAndNoWrongBitMakesItSayMore`.
+
+## Still open, with no case
+
+- As of c1d3c1c7, by reading, and not reproduced: A miss counts as `down` if the host dies within 50 ms and a write of it. So does about a second, if
+  a cut, a rewound disk and the death of all parents coincide.
+- Fix (not tried): Some window must remain, but it need not be excused. Doubt the one segment whose turn may have ended in it, at least for a host
+  that was already missing.

@@ -33,3 +33,7 @@ Beside such times, a sender that is over 0.1% slower than `interval_ms` is refus
 ## Test
 
 `tests/cases`, cases J255 and L77, and `ReplayByTime.ASteadySendersMissingRowsShowUnderAnyTickAndJitter`.
+
+## What is left
+
+[KA34](KA34-few-rows-missing-unseen.md).

@@ -23,3 +23,7 @@ A few reads of the kernel's files whenever the operator links up. The collectors
 ## Test
 
 Case KA19, and the tests of `Mustered`.
+
+## Still open, with no case
+
+`run` accepts a run whose reports will not fit the collectors' disks. This was not reproduced.

@@ -25,3 +25,7 @@ After a cut of under 6 s that follows a failed feed, the last block can still be
 ## Test
 
 That schedule, and `ContactLogTest.NorDoesOneThatFailedBeforeALongCutWheneverThatHeals`.
+
+## What is left
+
+[KA31](KA31-dead-feed-after-a-long-cut.md).

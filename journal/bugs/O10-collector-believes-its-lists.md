@@ -26,3 +26,9 @@ keeps. The other two acknowledge meanwhile. Damage that arises while a node runs
 ## Test
 `tests/cases`, case O10. `DamagedStore.AFileAndALogOfDifferentMomentsAreNoticed`, `Collectors.OneClaimsNoReportThatItHasNotRead`, and
 `test_nodes_are_backed_up_and_restored_as_the_manual_says`.
+
+## Still open, with no case
+
+- As of c1d3c1c7, by reading, and not reproduced: Damage that arises while a node runs is found only by a read or a restart, so two copies can rot
+  unseen. A few flipped bits pass for a newer format, and keep a member down.
+- Fix (not tried): Check slowly in the background. Give the format's number a checksum.

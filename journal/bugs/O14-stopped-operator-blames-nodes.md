@@ -18,3 +18,9 @@ An outage that began and ended while the operator stood still is not logged, unl
 
 ## Test
 `tests/cases`, case O14. `Operator.BlamesNoNodeForItsOwnStandstill`.
+
+## Still open, with no case
+
+- As of c1d3c1c7, by reading, and not reproduced: The log misses an outage while the operator stood still. A killed relay's harm is "unexplained". A
+  receiver's crash is put down to a corrupting channel.
+- Fix (not tried): Batches now say who fed whom, so use that. Give a crash a cause of its own.

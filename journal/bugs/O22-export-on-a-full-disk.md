@@ -18,3 +18,7 @@ Other failures of the machine, such as too many open files, still pass a store o
 
 ## Test
 `tests/cases`, case O22.
+
+## What is left
+
+[KA36](KA36-too-many-open-files.md).

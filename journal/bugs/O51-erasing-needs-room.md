@@ -25,3 +25,9 @@ The move of the log needed room too: [B262](B262-log-that-cannot-be-moved.md).
 ## Test
 
 `tests/cases`, case O51. `ReportStoreTest.ALargeRunGoesInSmallPiecesThatLeaveTheListsTrue`.
+
+## Still open, with no case
+
+- As of c1d3c1c7, by reading, and not reproduced: A disk with no room for 128 kB never erases an old run. A damaged file on a full disk is not served.
+  A full disk can hold up the store's rebuild.
+- Fix (not tried): Keep a reserve file, and free it for these steps.

@@ -31,3 +31,9 @@ A machine that is cut off looks like a dead one. So a fetch that lacks the other
 ## Test
 
 `tests/cases`, cases O60 and B228.
+
+## Still open, with no case
+
+- As of c1d3c1c7, by reading, and not reproduced: A fetch that lacks one tower's records believes the other. A later fetch can turn those layers into
+  doubt, so an early `kept` is not final.
+- Fix (not tried): Say in the verdict that it rests on one tower, or hold it `incomplete` until that tower is written off.

@@ -47,3 +47,8 @@ For a while no schedule made a tower skip. `towers_fall_behind` now does so with
 video file takes 650 ms, so a plan takes four segments' time. Its rules and its planted bug are as they were. It counted 7 returns to
 the air in each of three runs, two of them with four trials on two cores. One slow file a segment was not tried: two towers that each
 air three quarters of the segments could cover for each other. Nor can slow syncs serve, since plans share those too.
+
+## Still open, with no case
+
+- As of c1d3c1c7, by reading, and not reproduced: A commit of over 1 s never succeeds, so a distant store keeps the towers off air.
+- Fix (not tried): Let the wait follow the measured time.

@@ -29,3 +29,8 @@ settings in memory.
 ## Test
 
 `tests/cases`, cases P6 and H15. The two `LoneTower` tests.
+
+## Still open, with no case
+
+- As of c1d3c1c7, by reading, and not reproduced: If every machine reboots with no operator, the run is off air for good.
+- Fix (not tried): No clock is left, so the verdict is true. A returning operator could set a new start for the rest.

@@ -39,3 +39,7 @@ None in format or keys. One signature for each port at each start of etcd.
 ## Test
 
 `tests/cases`, cases S10 and X1. `StoreRoles` has the table of roles against ports and services.
+
+## What is left
+
+[KA32](KA32-tower-deletes-plans.md).

@@ -20,3 +20,9 @@ however fast the machine is. All 15 blocks of its three hosts were overdue. The 
 ## Test
 
 `tests/promises/test_planted.py`. [Margins of the fault tests](../test-margins.md) has the others.
+
+## Still open, with no case
+
+- As of c1d3c1c7, by reading, and not reproduced: Its cause is gone, and so is S102's: both planted bugs now show by arithmetic. But `released-early`
+  needs a look within 4 ms, `sent-before-commit` shows in only 2 segments, and `overload` stops biting on a faster machine.
+- Fix (not tried): Size `overload` from a timing, and force the two races.

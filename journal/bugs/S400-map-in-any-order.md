@@ -18,3 +18,9 @@ They are a repeated field, with the same bytes on the wire. All 19 fuzzers then 
 ## Test
 
 `tests/fuzz/seeds/feed_message/three-earlier-runs`, which fails the earlier code.
+
+## Still open, with no case
+
+- As of c1d3c1c7, by reading, and not reproduced: Its cause is gone. But it is the second fuzzer failure by chance, after J360. Fuzzers stop by time,
+  so a faster machine can still find a new one, while the fixed seed explores little.
+- Fix (not tried): Stop by a count of inputs in CI, and explore apart from it.

@@ -25,3 +25,7 @@ None.
 ## Test
 
 `tests/cases`, case T402.
+
+## Still open, with no case
+
+The gap stays in doubt if every machine has rebooted since the later run. This was not reproduced.

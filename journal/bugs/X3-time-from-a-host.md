@@ -29,3 +29,9 @@ A restarted tower that has only hosts to ask gets the time 0.6 s later.
 
 `tests/cases`, case X3. `FeedLinkTest.OnlyTheAnswerToItsOwnQuestionTellsTheTime`,
 `FeedLinkTest.AChildIsAskedTheTimeOnlyOnceTheOperatorIsGone` and `Vote.AChildMayStartAClockAndNeverMoveOne`.
+
+## Still open, with no case
+
+- As of c1d3c1c7, by reading, and not reproduced: A restarted tower with no other source believes a host's run time. So one host's key can still take
+  it off air.
+- Fix (not tried): Let hosts pass on only a time that a tower or the operator signed, as a lower bound.

@@ -13,11 +13,17 @@ KNOWN_ISSUES = (ROOT / "docs/known-issues.md").read_text()
 
 def test_the_journal_has_every_case_and_calls_the_same_bugs_open() -> None:
     assert set(map(bug_of, CASES)) <= set(JOURNAL)
-    assert {bug for bug, file in JOURNAL.items() if "\nStatus: open" in file.read_text()} == OPEN
+    assert {bug for bug, file in JOURNAL.items() if "\nStatus: open\n" in file.read_text()} == OPEN
 
 
 def test_every_open_bug_has_a_case() -> None:
     assert OPEN <= set(map(bug_of, CASES))
+
+
+def test_the_journal_lists_exactly_the_open_bugs_with_no_case() -> None:
+    listed = re.findall(r"\[(\w+)\]\(bugs/", (ROOT / "journal/open-bugs.md").read_text())
+    marked = [bug for bug, file in JOURNAL.items() if "open, with no case\n" in file.read_text()]
+    assert sorted(listed) == sorted(marked)
 
 
 def bugs_in(text: str) -> list[str]:

@@ -120,6 +120,21 @@ class Cluster(Operator):
         for name in names:
             shutil.rmtree(self.data(name))
 
+    def _tar(self, action, name):
+        words = ["tar", "-C", self.data(name), action, self.home / f"{name}.tar", "."]
+        subprocess.run(words, check=True)
+
+    def back_up(self, *names):
+        """They must be stopped. So for `restore`."""
+        for name in names:
+            self._tar("-cf", name)
+
+    def restore(self, *names):
+        self.wipe(*names)
+        for name in names:
+            self.data(name).mkdir()
+            self._tar("-xf", name)
+
     def metric(self, name, metric):
         node = self.places[name]
         with contextlib.suppress(OSError, http.client.HTTPException):

@@ -5,7 +5,6 @@ import re
 import shutil
 import signal
 import sqlite3
-import subprocess
 import sys
 import time
 
@@ -143,21 +142,15 @@ def test_a_run_starts_on_a_restored_store_with_a_slow_clock():
     """
     SHORT = ("--segments=1", "--wait=10")
 
-    def tar(cluster, action):
-        for name in STORES:
-            cluster.data(name).mkdir(exist_ok=True)
-            subprocess.run(["tar", "-C", cluster.data(name), action, TMP / f"{name}.tar", "."])
-
     def trial(cluster):
         cluster.start().serving().stop(*STORES)
-        tar(cluster, "-cf")
+        cluster.back_up(*STORES)
         cluster.start().serving()
         ahead = shim(CLOCK_SHIFT_S=0 if CONTROL else 3600)
         need(cluster.run("first", *SHORT, prefix=ahead).finish().status == 0, "no first run")
 
         cluster.stop(*STORES)
-        cluster.wipe(*STORES)
-        tar(cluster, "-xf")
+        cluster.restore(*STORES)
         cluster.start().serving()
         for number in range(3):
             run = cluster.run(f"next-{number}", *SHORT).finish()

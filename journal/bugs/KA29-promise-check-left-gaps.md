@@ -1,0 +1,10 @@
+# KA29: The check of 0.6.0's promises left out the full crowd and several faults
+
+Status: open, with no case
+Found by: a model's reading of the journal and the manual of c1d3c1c7.
+
+- What happens: The promise check ran at three fifths of the advised crowd, on cores 21 to 49% busy. It left out moving nodes, frozen clocks,
+  overload, supervisors, backups, the planner and the files. Its reference is the product's own `simulate`. The last repeat was by an author.
+- Sources: journal/promise-check-0.6.md.
+- Tried: 7 of 8 drills held.
+- Fix (not tried): Repeat it at the full crowd, with those faults and a cut that heals slowly.

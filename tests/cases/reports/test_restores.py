@@ -1,0 +1,101 @@
+"""Nodes that are restored from a backup spoil nothing that the others have kept."""
+
+import time
+
+from cases.harness.case import CONTROL, conclude, wait_for
+from cases.harness.cluster import COLLECTORS, FOUR_PHONES, STORES, TOWERS, small_cluster
+from cases.harness.commands import faults, rows, run_id
+from cases.marks import fault_case
+
+
+@fault_case("V20")
+def test_the_latest_run_is_fetched_after_the_members_are_restored():
+    """The towers still have its settings and the collectors its reports, so it needs no directory
+    of the operator's.
+
+    With --control, the members only restart.
+    """
+    cluster = small_cluster(2, FOUR_PHONES).start().serving()
+    cluster.run("older", "--segments=1").result()
+    cluster.stop(*STORES)
+    cluster.back_up(*STORES)
+    cluster.start().serving()
+    cluster.run("newer", "--segments=2").on_air().kill()
+    time.sleep(4)
+    cluster.await_reports()
+    cluster.stop(*STORES)
+    if not CONTROL:
+        cluster.restore(*STORES)
+    cluster.start().serving()
+    listed = wait_for(lambda: run_id("newer") in cluster.runs(), 10, 0.5)
+    fetched = cluster.fetch("copy", "--wait=5")
+    is_newer = fetched.status in (0, 1) and run_id("copy") == run_id("newer")
+    conclude(
+        listed and is_newer,
+        f"the newer run is listed: {listed}, and fetched: {is_newer}; "
+        f"the fetch exits {fetched.status} with {fetched.verdict}",
+    )
+
+
+@fault_case("V21")
+def test_a_whole_directory_keeps_its_verdict_after_the_collectors_are_restored():
+    """It holds every report that the collectors lost, so their loss casts no doubt on it.
+
+    With --control, the collectors only restart.
+    """
+    cluster = small_cluster(2, FOUR_PHONES).start().serving()
+    cluster.stop(*COLLECTORS)
+    cluster.back_up(*COLLECTORS)
+    cluster.start()
+    verdict = cluster.run("match", "--segments=8", faults((2.5, "kill", "host-2", 2))).result()
+    before = set(rows("match"))
+    cluster.stop(*COLLECTORS)
+    if not CONTROL:
+        cluster.restore(*COLLECTORS)
+    cluster.start()
+    time.sleep(5)
+    fetched = cluster.fetch("match", "--wait=5")
+    changed = set(rows("match")) - before
+    conclude(
+        fetched.verdict == verdict["verdict"] and not changed,
+        f"the {verdict['verdict']} run is now {fetched.verdict}, and {len(changed)} rows "
+        f"changed to {sorted({row.absent or row.cause for row in changed})}",
+    )
+
+
+@fault_case("V22")
+def test_restored_towers_and_collectors_do_not_put_aired_segments_off_air():
+    """Collectors and towers are backed up while the hosts are away, with one tower always on
+    air. After a later run those five are restored, and start first. The others keep their disks.
+
+    With --control, they only restart.
+    """
+    cluster = small_cluster(2, FOUR_PHONES).start().serving()
+    run = cluster.run("match", "--segments=13").on_air()
+    run.at(1.5)
+    cluster.stop("host-1", "host-2")
+    run.at(5)
+    cluster.stop(*COLLECTORS)
+    cluster.back_up(*COLLECTORS)
+    cluster.start(*COLLECTORS)
+    for name in TOWERS:
+        cluster.stop(name)
+        cluster.back_up(name)
+        cluster.start(name)
+        time.sleep(1.5)
+    cluster.start()
+    verdict = run.result()
+    cluster.run("later", "--segments=3").result()
+    cluster.stop()
+    if not CONTROL:
+        cluster.restore(*COLLECTORS, *TOWERS)
+    cluster.start(*COLLECTORS, *TOWERS)
+    time.sleep(2)
+    cluster.start().serving()
+    fetched = cluster.fetch("copy", "--run", run_id("match"), "--wait=3")
+    off_air = sum(row.cause == "off_air" for row in set(rows("copy")) - set(rows("match")))
+    conclude(
+        off_air == 0,
+        f"the run was {verdict['verdict']}; "
+        f"the copy is {fetched.verdict} with {off_air} more rows off air",
+    )
