@@ -63,12 +63,7 @@ Reporter::Reporter(const NodeContext& context)
   submit(lineage_.unfinished());
 }
 
-void Reporter::note_machines() {
-  witnesses_ = apart_ = collectors_apart_from(context_.self, context_.layout);
-  for (const Node& tower : context_.layout.with_role(RoleKind::kTower)) {
-    witnesses_ &= collectors_apart_from(tower, context_.layout);
-  }
-}
+void Reporter::note_machines() { apart_ = collectors_apart_from(context_.self, context_.layout); }
 
 void Reporter::enrol(RunId run, std::uint32_t segments, std::uint32_t leeway,
                      std::uint64_t serial) {
@@ -148,6 +143,14 @@ void Reporter::mark_reading(RunId run, ClockReading reading) {
   submit(Incarnation{.run = run, .host = writer_, .mark = mark});
 }
 
+void Reporter::mark_unanswered(std::uint32_t segment) {
+  listen();
+  const bool is_deaf =
+      listening_.last - listening_.since >= kLongestQuiet && heard_since(listening_.last) == 0;
+  const Incarnation::Mark mark{.of = incarnation_, .unanswered = {{segment, is_deaf ? apart_ : 0}}};
+  submit(Incarnation{.run = run_, .host = writer_, .mark = mark});
+}
+
 std::optional<RunId> Reporter::unfinished_run() const {
   const std::optional<Incarnation> last = lineage_.unfinished();
   return last ? std::optional(last->run) : std::nullopt;
@@ -204,6 +207,7 @@ void Reporter::fill_in(Batch& batch) {
   batch.incarnation = incarnation_;
   batch.collectors &= apart_;
   batch.silent_collectors &= apart_;
+  batch.last_cut.collectors &= apart_;
   batch.storing = batch.collectors_heard & storing();
 }
 
@@ -271,6 +275,7 @@ void Reporter::listen() {
     }
     overdue_at_ = now;
   }
+  if (now - std::exchange(listening_.last, now) > kLongestQuiet / 2) listening_.since = now;
   for (std::size_t i = 0; i < collectors_.size(); ++i) {
     Hearing& hearing = hearings_.at(i);
     if (now - hearing.last > kLongestQuiet) hearing.since = now;
@@ -285,7 +290,7 @@ CollectorSet Reporter::heard_since(Instant instant) const {
     if (hearing.since <= instant && BootClock::now() - hearing.last <= kLongestQuiet)
       heard |= 1U << i;
   }
-  return heard & witnesses_;
+  return heard & apart_;
 }
 
 void Reporter::submit(std::optional<Incarnation> record) {

@@ -67,6 +67,8 @@ class Reporter {
   void mark_slow_resume(std::uint32_t segments);
   // See Incarnation::Mark. The run may be an earlier one.
   void mark_reading(RunId run, ClockReading reading);
+  // See Incarnation::Mark::Unanswered.
+  void mark_unanswered(std::uint32_t segment);
   // The predecessor's, if it left one unfinished. Until this process enrols in another.
   std::optional<RunId> unfinished_run() const;
   // See Incarnation::Unsaved.
@@ -108,7 +110,7 @@ class Reporter {
 
   // For a host, several times a second.
   void listen();
-  // The collectors, apart from this node and the towers, that it has heard without a break since.
+  // The collectors, apart from this node, that it has heard without a break since.
   CollectorSet heard_since(Instant instant) const;
 
   // Its own reports and its predecessors' that two collectors are not yet known to hold.
@@ -154,7 +156,6 @@ class Reporter {
   const NodeContext context_;
   const std::uint32_t writer_;
   CollectorSet apart_ = 0;
-  CollectorSet witnesses_ = 0;
   Gauge& unacknowledged_;
   RunId run_ = 0;
   IncarnationId incarnation_ = 0;
@@ -189,6 +190,7 @@ class Reporter {
     Instant last;
   };
   std::array<Hearing, kCollectors> hearings_;
+  Hearing listening_;  // The calls of listen() since the last break.
 
   bool spool_was_open_ = false;
   Archive spool_;

@@ -98,7 +98,7 @@ void ContactLog::note_back_end(BackEnd& back_end, Instant before, Duration idle,
     connected_at = std::max(connected_at, heard.connected_collector.at(i));
   }
   const Instant heard_before = back_end.silences.since;
-  extend(back_end.silences, heard_at, connected_at, noted_at_, idle);
+  const bool is_silent = extend(back_end.silences, heard_at, connected_at, noted_at_, idle);
 
   const Duration quiet = back_end.silences.since - heard_before;
   Duration& failing_for = back_end.feed_failing_for;
@@ -113,6 +113,14 @@ void ContactLog::note_back_end(BackEnd& back_end, Instant before, Duration idle,
   back_end.feed_trickled =
       failing_for > Duration::zero() && (back_end.feed_trickled || heard.bundle > before);
   if (failing_for >= kLead / 2) back_end.feed_failed.add(between(before, noted_at_));
+
+  if (heard.bundle > before) back_end.is_mending = false;
+  if (is_silent && back_end.silences.is_cut) {
+    back_end.is_mending = back_end.is_mending || failing_for < kLead / 2;
+    back_end.mid_cut = noted_at_ - (noted_at_ - back_end.silences.since) / 2;
+  } else if (back_end.is_mending) {
+    back_end.mending.add(between(before, noted_at_));
+  }
 }
 
 Instant ContactLog::unhindered_from() const {
@@ -152,8 +160,11 @@ bool ContactLog::extend(Silences& silences, Instant heard_at, Instant connected_
   return true;
 }
 
-bool ContactLog::was_paused(Instant from, Instant to) const {
-  return !pauses_.shared_with(between(from, to)).empty();
+bool ContactLog::was_paused(Instant from, Instant to, Duration shortest) const {
+  return std::ranges::any_of(pauses_.ranges(), [&](Range pause) {
+    return Duration(pause.size()) >= shortest &&
+           !RangeSet(pause).shared_with(between(from, to)).empty();
+  });
 }
 
 bool ContactLog::may_have_paused(Instant from, Instant to) const {
@@ -225,12 +236,15 @@ RangeSet ContactLog::provable_time_away(const BackEnd& back_end,
 }
 
 void ContactLog::explain(Batch& batch, const FeedSchedule& schedule, Instant origin,
-                         const RangeSet& overdue, bool counts_pauses) const {
-  const RangeSet& slots = batch.missing_slots.empty() ? overdue : batch.missing_slots;
+                         const OverdueSlots& overdue, bool counts_pauses) const {
+  const bool all_came = batch.missing_slots.empty();
+  const RangeSet& slots = all_came ? overdue.slots : batch.missing_slots;
   if (slots.empty()) return;
+  const Duration block_end = schedule.timeline().block_end(batch.segment);
+  const Duration way_ends = all_came ? std::min(overdue.came_by, block_end) : block_end;
   const auto way_of = [&](std::uint64_t slot) {
     return between(origin + schedule.send_time(schedule.first_slot_of(batch.segment) + slot),
-                   origin + schedule.timeline().block_end(batch.segment));
+                   origin + way_ends);
   };
   const RangeSet longest_way = way_of(slots.ranges().front().begin);
   const RangeSet shortest_way = way_of(slots.ranges().back().end - 1);
@@ -241,7 +255,7 @@ void ContactLog::explain(Batch& batch, const FeedSchedule& schedule, Instant ori
   };
   // Slots that came after all are excused only by time away on their own way.
   const auto counted = [&](const RangeSet& times) {
-    return batch.missing_slots.empty() ? times.shared_with(longest_way) : times;
+    return all_came ? times.shared_with(longest_way) : times;
   };
   const BackEnd& whole = back_ends_.front();
 
@@ -269,8 +283,16 @@ void ContactLog::explain(Batch& batch, const FeedSchedule& schedule, Instant ori
 
   away.add(stalls_);
   away.add(unreached_);
-  batch.partly_away = !away.shared_with(shortest_way).empty() &&
-                      length_of(longest_way.without(fed_).without(away)) < kShortestCut;
+  const RangeSet dry = longest_way.without(fed_).without(away);
+  batch.partly_away = !away.shared_with(shortest_way).empty() && length_of(dry) < kShortestCut;
+  const auto mending = std::ranges::find_if(back_ends_, [&](const BackEnd& part) {
+    return !part.mending.shared_with(longest_way).empty() &&
+           length_of(dry.without(part.silences.cuts).without(part.mending)) < kShortestCut;
+  });
+  if (mending != back_ends_.end()) {
+    const std::uint32_t then_sent = schedule.frame_at(mending->mid_cut - origin + schedule.ahead());
+    batch.last_cut = {mending->collectors, std::min(then_sent, batch.segment)};
+  }
   // The towers tell of the collectors only as the last slot leaves, and a zone's cut may end
   // before.
   if (batch.silent_collectors != 0 && length_of(shortest_way.without(away)) < kShortestSilence) {
@@ -296,6 +318,7 @@ void ContactLog::forget_before(Instant instant) {
     needed_from = std::min(needed_from, back_end.silences.since);
     back_end.silences.cuts.remove(past);
     back_end.feed_failed.remove(past);
+    back_end.mending.remove(past);
   }
   pauses_.remove({0, number_of(needed_from)});
   for (RangeSet* times :

@@ -7,6 +7,7 @@
 #include <array>
 #include <vector>
 
+#include "cluster/evidence/overdue_slots.h"
 #include "cluster/feed/protocol/feed_schedule.h"
 #include "cluster/layout/layout.h"
 #include "core/base/ranges.h"
@@ -55,7 +56,8 @@ class ContactLog {
   // While it is, bundles that trickle in leave the feed as dry as none would.
   void note_feed_behind(bool is_behind) { feed_is_behind_ = is_behind; }
 
-  bool was_paused(Instant from, Instant to) const;
+  // By a pause that lasted so long in all.
+  bool was_paused(Instant from, Instant to, Duration shortest = {}) const;
   bool may_have_paused(Instant from, Instant to) const;
   // The end of the last pause, and of the last long wait for a guide. Before the start if there
   // was none.
@@ -76,7 +78,8 @@ class ContactLog {
 
   // Gives a batch that lacked slots its excuse, and its outcomes the cause of that lack. It goes by
   // how the host fared while they could have come, and never by the decode. A batch that lacks none
-  // may claim an excuse for those that were `overdue`, which left less time to decode.
+  // may claim an excuse for those that were `overdue`, which left less time to decode. A slot's way
+  // lasts from when it was due to be sent until it came, or its block ended.
   //
   // Time away is that before the start, pauses, and silences of the network in which the host sat
   // idle. It is an excuse if it adds up to more than the lead absorbs, and lay on the way of every
@@ -86,9 +89,10 @@ class ContactLog {
   //
   // Less than that, a stall, or a silence in which the host was busy, leaves it partly away, unless
   // the feed was dry for longer than the lead absorbs. A batch with no excuse names the most
-  // collectors with which alone it would have had one that can be proven.
+  // collectors with which alone it would have had one that can be proven, and the most
+  // from which it was cut off when the feed stopped.
   void explain(Batch& batch, const FeedSchedule& schedule, Instant origin,
-               const RangeSet& overdue = {}, bool counts_pauses = true) const;
+               const OverdueSlots& overdue = {}, bool counts_pauses = true) const;
 
   // No slot that is still to be explained was due to be sent before then.
   void forget_before(Instant instant);
@@ -116,6 +120,10 @@ class ContactLog {
     Duration feed_failing_for{};
     RangeSet feed_failed;
     bool feed_trickled = false;  // A bundle came while it was failing.
+    // From each cut that struck a working feed, until the next bundle.
+    bool is_mending = false;
+    RangeSet mending;
+    Instant mid_cut;  // Of the last.
   };
 
   // The time spent idle while no guide is heard.

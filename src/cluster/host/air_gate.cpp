@@ -20,6 +20,12 @@ AirGate::AirGate(const RunSettings& settings, const FeedSchedule& schedule, Ring
 void AirGate::begin_with(std::uint32_t segment, Duration time) {
   began_at_ = time;
   forget_before(segment);
+  for (auto& [number, block] : blocks_) {
+    for (std::uint32_t slot = 0; slot < block.packets.size(); ++slot) {
+      if (!block.packets[slot]) continue;
+      block.lagged |= !schedule_.is_in_good_time(schedule_.first_slot_of(number) + slot, time);
+    }
+  }
 }
 
 void AirGate::forget_before(std::uint32_t segment) {
@@ -38,7 +44,7 @@ bool AirGate::hold(Bundle bundle, std::optional<Duration> at_most) {
   if (slot.segment < unsealed_) return false;
   Block& block = block_of(slot.segment);
   const Duration due = schedule_.send_time(bundle.first_slot);
-  const bool lagged = !at_most || !schedule_.is_in_good_time(bundle.first_slot, *at_most);
+  const bool lagged = at_most && !schedule_.is_in_good_time(bundle.first_slot, *at_most);
   const bool overdue = at_most && *at_most > schedule_.needed_by(slot.segment);
   const std::uint32_t held_before = block.held;
   for (std::string& packet : bundle.packets) {
@@ -52,8 +58,8 @@ bool AirGate::hold(Bundle bundle, std::optional<Duration> at_most) {
       if (at_most && due >= began_at_) block.delays.add(*at_most - due);
       block.lagged |= lagged;
       if (overdue) {
-        block.overdue.add(Range::only(slot.slot));
-        block.last_overdue_at = *at_most;
+        block.overdue.slots.add(Range::only(slot.slot));
+        block.overdue.came_by = *at_most;
       }
     }
     ++slot.slot;
@@ -122,7 +128,7 @@ Duration AirGate::time_lost(std::uint32_t segment) const {
   if (!is_released(segment)) return {};
   const Block& block = blocks_.at(segment);
   const Duration came =
-      block.missing.empty() ? block.last_overdue_at : schedule_.timeline().block_end(segment);
+      block.missing.empty() ? block.overdue.came_by : schedule_.timeline().block_end(segment);
   return std::max(came - schedule_.needed_by(segment), Duration::zero());
 }
 
@@ -133,14 +139,14 @@ void AirGate::describe(Batch& batch) const {
     if (!block.packets[slot]) batch.missing_slots.add(Range::only(slot));
   }
   batch.lagged = block.lagged;
-  batch.overdue = !block.overdue.empty();
+  batch.overdue = !block.overdue.slots.empty();
   batch.plans_heard = block.plans;
   batch.feed_delays = block.delays;
 }
 
-RangeSet AirGate::add_to(Batch& batch) {
+OverdueSlots AirGate::add_to(Batch& batch) {
   ensure(batch.segment == unsealed_);
-  RangeSet overdue = block_of(batch.segment).overdue;
+  OverdueSlots overdue = block_of(batch.segment).overdue;
   describe(batch);
   forget_before(batch.segment + 1);
   ring_.announce({origin_, unsealed_});

@@ -14,6 +14,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/evidence/overdue_slots.h"
 #include "cluster/feed/clock/run_clock.h"
 #include "cluster/feed/protocol/feed_schedule.h"
 #include "cluster/node/metrics.h"
@@ -30,7 +31,8 @@ class AirGate {
           Metrics& metrics);
 
   // Forgets the earlier segments, which the host does not play. The delay of slots that were due to
-  // be sent before `time` is not the feed's, and is not measured.
+  // be sent before `time` is not the feed's, and is not measured. Those that it already holds
+  // count as having come then.
   void begin_with(std::uint32_t segment, Duration time);
 
   // `at_most` is the upper bound on the time, if it is known. Returns whether that made a block
@@ -58,7 +60,7 @@ class AirGate {
 
   bool had_every_slot_in_time(std::uint32_t segment) const {
     return is_released(segment) && missing_slots(segment).empty() &&
-           blocks_.at(segment).overdue.empty();
+           blocks_.at(segment).overdue.slots.empty();
   }
 
   // By how much the feed left its phones less than a frame's time.
@@ -66,9 +68,8 @@ class AirGate {
 
   // Gives the batch of a released block what the feed brought.
   void describe(Batch& batch) const;
-  // The same for the oldest segment, which it ends. Returns the slots that came
-  // after the block was needed, but before its end.
-  RangeSet add_to(Batch& batch);
+  // The same for the oldest segment, which it ends.
+  OverdueSlots add_to(Batch& batch);
 
  private:
   struct Block {
@@ -78,8 +79,7 @@ class AirGate {
     std::uint32_t held = 0;
     bool is_released = false;
     RangeSet missing;
-    RangeSet overdue;
-    Duration last_overdue_at{};
+    OverdueSlots overdue;
     std::vector<PlanDigest> plans;
     Histogram delays;
     bool lagged = false;

@@ -316,6 +316,7 @@ class Host final : public Role {
             .froze = [this](Range segments) { reporter_.mark_frozen(segments); },
             .readings = [this] { return feed_.readings(); },
             .confirmed = [this](ClockReading reading) { reporter_.mark_reading(run_id_, reading); },
+            .unanswered = std::bind_front(&Reporter::mark_unanswered, &reporter_),
             .stood_still = [this](Interval pause) { note_standstill(pause); }};
   }
 

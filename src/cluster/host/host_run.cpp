@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <csignal>
+#include <functional>
 #include <utility>
 
+#include "cluster/collector/reporter.h"
 #include "cluster/feed/timing.h"
 #include "cluster/host/sealing.h"
 #include "cluster/receiver/timetable.h"
@@ -210,6 +212,10 @@ void HostRun::confirm_clock(Instant now) {
   for (const ClockReading& reading : timeliness_.review(handlers_.readings())) {
     handlers_.confirmed(reading);
   }
+  // A cut that began before the seal shows by then.
+  for (const std::uint32_t segment : timeliness_.take_unanswered(now - kLongestQuiet)) {
+    handlers_.unanswered(segment);
+  }
   // Without the operator, a reading comes one tier down the tree with each question.
   const std::optional<Instant> decoded = timeliness_.latest_unconfirmed();
   if (decoded && now < *decoded + kTimeQuestionGap) handlers_.ask_time();
@@ -324,14 +330,14 @@ void HostRun::seal(std::uint32_t segment, Instant now) {
   Batch batch{.segment = segment};
   timeliness_.note_last_decode(segment, pool_->add_to(batch, turn, now));
   const double lost = 1.0 * gate_.time_lost(segment) / scenario_.times().frame_length();
-  const RangeSet overdue = gate_.add_to(batch);
+  const OverdueSlots overdue = gate_.add_to(batch);
   const Duration cpu_time = process_cpu_time();
   batch.cpu_time += cpu_time - std::exchange(cpu_reported_, cpu_time);
   batch.slowest_resume = std::max(batch.slowest_resume, std::exchange(segments_to_resume_, 0));
   note_absences(batch, turn);
   if (lost > 0) blame_the_feed(batch, lost);
   seals_.note(segment, now, timeliness_.time_to_spare(segment, origin));
-  timeliness_.add_to(batch, handlers_.readings());
+  timeliness_.add_to(batch, handlers_.readings(), now);
   watch_.log().explain(batch, schedule_, origin, overdue);
   // The machine may have stood still only after those slots were lost.
   if (segment < in_turn_at_leap_ && batch.excuse == Excuse::kPause) {
@@ -351,7 +357,7 @@ Absence HostRun::own_absence_in(const Turn& turn) const {
   const ContactLog& log = watch_.log();
   // A leap moves the turns that were over before it showed into the time of its pause.
   if (turn.segment >= in_turn_at_leap_ &&
-      log.was_paused(turn.pauses_count_from(scenario_), turn.ends)) {
+      turn.is_paused(scenario_, std::bind_front(&ContactLog::was_paused, &log))) {
     return Absence::kPaused;
   }
   // A start that a failed feed held up excuses nothing.

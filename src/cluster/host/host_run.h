@@ -43,6 +43,8 @@ struct HostRunHandlers {
   std::function<std::vector<ClockReading>()> readings = [] { return std::vector<ClockReading>(); };
   // This one bears on batches that were sealed without it.
   std::function<void(ClockReading reading)> confirmed = [](ClockReading) {};
+  // See Incarnation::Mark::Unanswered.
+  std::function<void(std::uint32_t segment)> unanswered = [](std::uint32_t) {};
   // In run time, before any batch that the pause touches is sealed.
   std::function<void(Interval pause)> stood_still = [](Interval) {};
 };

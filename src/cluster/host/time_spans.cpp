@@ -14,9 +14,10 @@ void TimeSpans::end(Instant at) {
 
 bool TimeSpans::ongoing() const { return !spans_.empty() && spans_.back().ended == Instant::max(); }
 
-bool TimeSpans::touch(Instant from, Instant to) const {
-  return std::ranges::any_of(
-      spans_, [&](const Span& span) { return span.began < to && span.ended >= from; });
+bool TimeSpans::touch(Instant from, Instant to, Duration shortest) const {
+  return std::ranges::any_of(spans_, [&](const Span& span) {
+    return span.began < to && span.ended >= std::max(from, span.began + shortest);
+  });
 }
 
 void TimeSpans::forget_before(Instant instant) {

@@ -15,8 +15,8 @@ class TimeSpans {
 
   bool ongoing() const;
 
-  // Whether one held at any instant from `from` up to, but not including, `to`.
-  bool touch(Instant from, Instant to) const;
+  // Whether one that lasted so long held at any instant from `from` up to, but not including, `to`.
+  bool touch(Instant from, Instant to, Duration shortest = {}) const;
 
   void forget_before(Instant instant);
 

@@ -49,10 +49,11 @@ void Timeliness::flag(Batch& batch, Readings readings) const {
   }
 }
 
-void Timeliness::add_to(Batch& batch, Readings readings) {
+void Timeliness::add_to(Batch& batch, Readings readings, Instant now) {
   flag(batch, readings);
   if (const auto& unconfirmed = batch.unconfirmed) {
     flagged_[batch.segment] = *unconfirmed;
+    sealed_at_[batch.segment] = now;
     if (unconfirmed->timely_for == 0) unanswered_.insert(unconfirmed->decoded_by);
   }
   unsealed_.erase(batch.segment);
@@ -87,6 +88,15 @@ std::vector<ClockReading> Timeliness::review(Readings readings) {
     if (confirms || is_better || is_first) news.push_back(reading);
   }
   return news;
+}
+
+std::vector<std::uint32_t> Timeliness::take_unanswered(Instant sealed_by) {
+  std::vector<std::uint32_t> segments;
+  while (!sealed_at_.empty() && sealed_at_.begin()->second <= sealed_by) {
+    const std::uint32_t segment = sealed_at_.extract(sealed_at_.begin()).key();
+    if (flagged_.contains(segment)) segments.push_back(segment);
+  }
+  return segments;
 }
 
 std::optional<Instant> Timeliness::latest_unconfirmed() const {

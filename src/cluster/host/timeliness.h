@@ -36,11 +36,13 @@ class Timeliness {
   // Flags the batch if it has a layer that the readings do not confirm for both towers.
   void flag(Batch& batch, Readings readings) const;
   // The same at its seal. Further readings are then awaited for it.
-  void add_to(Batch& batch, Readings readings);
+  void add_to(Batch& batch, Readings readings, Instant now);
 
   // Those readings that must be reported, since they may confirm a flagged batch. The first
   // after each is too, to show that the host was not out of reach.
   std::vector<ClockReading> review(Readings readings);
+  // Once each, the segments that are still flagged although they were sealed by then.
+  std::vector<std::uint32_t> take_unanswered(Instant sealed_by);
   // Some reading is still to be reported.
   bool is_waiting() const {
     return !flagged_.empty() || (predecessor_gone_by_ && !best_starts_.contains(kBothTowers));
@@ -61,6 +63,7 @@ class Timeliness {
   std::map<std::uint32_t, Decoding> unsealed_;
   std::map<std::uint32_t, Batch::Unconfirmed> flagged_;  // By segment.
   std::set<Instant> unanswered_;  // Of their instants, the ones that no reading has followed.
+  std::map<std::uint32_t, Instant> sealed_at_;  // Of flagged segments, until they are taken.
   std::optional<Instant> predecessor_gone_by_;
   // Run time 0 was no earlier, by the readings that were reported for the predecessor.
   std::map<TowerSet, Instant> best_starts_;

@@ -3,6 +3,24 @@
 #include <algorithm>
 
 namespace layercast::inline results {
+namespace {
+
+// A cut that heals link by link looks just like one after which the feed has failed.
+void doubt_after_cuts(std::span<Batch> batches, const Absences::Towers& towers,
+                      std::uint32_t budget) {
+  const RangeSet block({0, budget});
+  std::map<std::uint32_t, CollectorSet> answering;  // By segment.
+  for (Batch& batch : batches) {
+    if (batch.last_cut.collectors == 0) continue;
+    const std::uint32_t then = std::min(batch.last_cut.segment, batch.segment);
+    if (!answering.contains(then)) answering[then] = towers(then).collectors;
+    if ((answering[then] & batch.last_cut.collectors) == 0) continue;
+    const RangeSet& slots = batch.missing_slots.empty() ? block : batch.missing_slots;
+    if (slots.shared_with(unwitnessed_slots(batches, budget)).empty()) batch.partly_away = true;
+  }
+}
+
+}  // namespace
 
 Absences::Absences(const RunSettings& settings, const Holdings& holdings,
                    std::span<const Incarnation> records, std::span<const HostReading> readings)
@@ -11,12 +29,14 @@ Absences::Absences(const RunSettings& settings, const Holdings& holdings,
       accounted_(segments_accounted_for(settings, holdings, records)),
       forgotten_of_hosts_(find_forgotten(holdings, records).of_hosts),
       clocks_(settings, holdings, records, readings) {
+  const bool weighs_lost_hosts = format_of_run(records) > kFormatOf06;
   for (const Gaps& gaps : gaps_) {
     down_.add(gaps.down);
     down_.add(gaps.in_doubt);
     down_.add(gaps.unfed);
     down_.add(gaps.unwatched);
     down_.add(gaps.unsealed);
+    if (weighs_lost_hosts) down_.add(gaps.unreported);
   }
   for (const Incarnation& record : records) {
     if (record.previous) reached_the_dead_.add(record.previous->fed);
@@ -50,10 +70,13 @@ WhileDown Absences::weigh(std::uint32_t segment, std::span<Batch> batches,
     // A cut that had only just begun does not show in the batch itself.
     word.deaf_hosts.merge(when_due.deaf_hosts);
   }
+  doubt_after_cuts(batches, towers, settings_.scenario.budget);
   const WhileDown while_down = attribute_missing_slots(batches, word, settings_.scenario.budget);
   for (Batch& batch : batches) {
-    clocks_.demand_confirmation(batch,
-                                word.collectors != 0 && word.deaf_hosts.contains(batch.host));
+    const bool is_cut_off = word.format > kFormatOf06
+                                ? (clocks_.collectors_silent_after(batch) & word.collectors) != 0
+                                : word.collectors != 0 && word.deaf_hosts.contains(batch.host);
+    clocks_.demand_confirmation(batch, is_cut_off);
   }
   return while_down;
 }

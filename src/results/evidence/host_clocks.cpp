@@ -43,6 +43,9 @@ HostClocks::HostClocks(const RunSettings& settings, const Holdings& holdings,
     const Incarnation::Mark& mark = *record.mark;
     if (mark.end && mark.end->death == Death::kKilled) killed_.emplace(record.host, mark.end->id);
     if (!mark.frozen.empty()) frozen_[{record.host, mark.of}].add(mark.frozen);
+    if (const auto& unanswered = mark.unanswered) {
+      unanswered_[{record.host, mark.of, unanswered->segment}] |= unanswered->silent_collectors;
+    }
     if (mark.reading) readings_[{record.host, mark.boot}].push_back(*mark.reading);
   }
   for (const HostReading& one : readings) readings_[{one.host, one.boot}].push_back(one.reading);
@@ -90,11 +93,18 @@ bool HostClocks::is_confirmed(const Batch& batch) const {
   return is_enough();
 }
 
+CollectorSet HostClocks::collectors_silent_after(const Batch& batch) const {
+  const auto found = unanswered_.find({batch.host, batch.incarnation, batch.segment});
+  return found == unanswered_.end() ? 0 : found->second;
+}
+
 // Its phones decoded on time, or else stood still. So to leave out those that reached their
 // target hides no miss.
 Absence HostClocks::what_kept_readings_from(const Batch& batch, bool is_cut_off) const {
   if (!batch.missing_slots.empty() || !readings_after(batch).empty()) return Absence::kPresent;
   if (is_cut_off) return Absence::kCutOff;
+  if (unanswered_.contains({batch.host, batch.incarnation, batch.segment}))
+    return Absence::kPresent;
   return killed_.contains({batch.host, batch.incarnation}) ? Absence::kDown : Absence::kPresent;
 }
 

@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 #include <span>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -43,8 +44,10 @@ class HostClocks {
   bool is_confirmed(const Batch& batch) const;
   // Otherwise its phones lose their layers, and the present ones are kInDoubt. Those that finished
   // at their target or above are absent instead if their host never got a reading again, because it
-  // was killed or cut off.
+  // was killed or cut off while that reading was due.
   void demand_confirmation(Batch& batch, bool is_cut_off) const;
+  // Those for which its host listened in vain while it waited for that reading, if it heard none.
+  CollectorSet collectors_silent_after(const Batch& batch) const;
 
  private:
   TowerSet towers_outlasting(std::uint32_t segment) const;
@@ -56,6 +59,8 @@ class HostClocks {
   // By host and incarnation.
   std::map<std::pair<std::uint32_t, IncarnationId>, RangeSet> frozen_;
   std::set<std::pair<std::uint32_t, IncarnationId>> killed_;
+  // By host, incarnation and segment: see Incarnation::Mark::Unanswered.
+  std::map<std::tuple<std::uint32_t, IncarnationId, std::uint32_t>, CollectorSet> unanswered_;
   // By host and boot, oldest first.
   std::map<std::pair<std::uint32_t, std::uint64_t>, std::vector<ClockReading>> readings_;
 };

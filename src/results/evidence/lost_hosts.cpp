@@ -48,15 +48,6 @@ std::vector<Range> cut_at_starts(const RangeSet& segments, std::span<const Incar
   return parts;
 }
 
-// Whether no other process of the host can have been its latest in that segment.
-bool was_latest(IncarnationId id, std::uint64_t segment, std::span<const Incarnation> records) {
-  const auto own = std::ranges::find(records, id, &Incarnation::id);
-  return own != records.end() && std::ranges::none_of(records, [&](const Incarnation& other) {
-           return is_start(other) && other.id != id && own->first_segment <= other.first_segment &&
-                  other.first_segment <= segment;
-         });
-}
-
 // Whether a process on the same disk had taken its place by that segment.
 bool was_succeeded(IncarnationId id, std::uint64_t segment, std::span<const Incarnation> records) {
   return std::ranges::any_of(records, [&](const Incarnation& other) {
@@ -65,11 +56,32 @@ bool was_succeeded(IncarnationId id, std::uint64_t segment, std::span<const Inca
   });
 }
 
+// Whether it is on record that the process answers for no segment from that one on.
+bool had_ended(IncarnationId id, std::uint64_t segment, std::span<const Incarnation> records) {
+  return was_succeeded(id, segment, records) ||
+         std::ranges::any_of(records, [&](const Incarnation& one) {
+           return one.mark && one.mark->end && one.mark->end->id == id &&
+                  one.mark->end->next_segment <= segment;
+         });
+}
+
+// Whether no other process of the host can have been its latest in that segment.
+bool was_latest(IncarnationId id, std::uint64_t segment, std::span<const Incarnation> records) {
+  const auto own = std::ranges::find(records, id, &Incarnation::id);
+  const bool heeds_ends = format_of_run(records) > kFormatOf06;
+  return own != records.end() && std::ranges::none_of(records, [&](const Incarnation& other) {
+           return is_start(other) && other.id != id && own->first_segment <= other.first_segment &&
+                  other.first_segment <= segment &&
+                  !(heeds_ends && had_ended(other.id, segment, records));
+         });
+}
+
 class Inquest {
  public:
   Inquest(const RunSettings& settings, const Holdings& holdings,
           std::span<const Incarnation> records, const LostHosts::SightingsOf& sightings_of)
-      : settings_(settings),
+      : format_(format_of_run(records)),
+        settings_(settings),
         holdings_(holdings),
         sightings_of_(sightings_of),
         towers_accounted_(segments_accounted_for(settings, holdings, records)) {
@@ -141,8 +153,12 @@ class Inquest {
   bool stayed_away(std::uint32_t host, std::uint32_t next, const Silence& silence,
                    bool is_unheard) {
     if (next >= silence.segments.end) return silence.is_final || is_unheard;
-    return silence.explained.contains(next) ||
-           (seen_in(next).has_roll() && !is_seen(host, silence.death, seen_in(next)));
+    const Sightings& seen = seen_in(next);
+    // No host may be there to say on which side of a partition the collectors are.
+    const bool has_roll =
+        seen.has_roll() || (format_ > kFormatOf06 && seen.near_the_block == 0 &&
+                            std::popcount(seen.roll.collectors) >= kCollectorsForProof);
+    return silence.explained.contains(next) || (has_roll && !is_seen(host, silence.death, seen));
   }
 
   void note_end(const Incarnation::Previous& end, std::span<const Incarnation> own,
@@ -234,6 +250,7 @@ class Inquest {
            seen_in(segments.end - 1).reached_a_host;
   }
 
+  const int format_;
   const RunSettings& settings_;
   const Scenario& scenario_ = settings_.scenario;
   const SegmentTimes times_ = scenario_.times();
@@ -248,8 +265,10 @@ class Inquest {
   std::map<std::uint32_t, Sightings> seen_;
 };
 
+// `gap_is_down` if a host that was down in that segment, and came back, would be excused.
 std::optional<WhileDown> outcome_in(const Silence& silence, std::uint32_t host,
-                                    std::uint32_t segment, const Sightings& seen) {
+                                    std::uint32_t segment, const Sightings& seen,
+                                    bool gap_is_down) {
   const bool is_explained = silence.explained.contains(segment);
   if (!silence.lost_from || segment < *silence.lost_from ||
       (!is_explained && is_seen(host, silence.death, seen))) {
@@ -260,15 +279,16 @@ std::optional<WhileDown> outcome_in(const Silence& silence, std::uint32_t host,
   if (silence.unfed.contains(segment) || seen.roll.heard.contains(as_searching(host))) {
     return in_doubt(Doubt::kFailedFeed);
   }
-  if (!seen.has_roll()) return in_doubt(seen.reached_a_host ? Doubt::kNoCollector : Doubt::kNoHost);
-  return kGone;
+  if (seen.has_roll() || (gap_is_down && seen.roll.collectors != 0)) return kGone;
+  return in_doubt(seen.reached_a_host ? Doubt::kNoCollector : Doubt::kNoHost);
 }
 
 }  // namespace
 
 LostHosts::LostHosts(const RunSettings& settings, const Holdings& holdings,
                      std::span<const Incarnation> records, std::span<const Gaps> gaps,
-                     const SightingsOf& sightings_of) {
+                     const SightingsOf& sightings_of)
+    : format_(format_of_run(records)) {
   std::map<std::uint32_t, std::vector<Incarnation>> by_host;
   for (const Incarnation& record : records) by_host[record.host].push_back(record);
   Inquest inquest(settings, holdings, records, sightings_of);
@@ -288,7 +308,8 @@ std::optional<WhileDown> LostHosts::rule(std::uint32_t host, std::uint32_t segme
   }
   for (const Silence& silence : found->second) {
     if (segment < silence.segments.begin || segment >= silence.segments.end) continue;
-    const std::optional<WhileDown> ruled = outcome_in(silence, host, segment, seen);
+    const bool gap_is_down = format_ > kFormatOf06 && while_down.outcome == kWhileDown;
+    const std::optional<WhileDown> ruled = outcome_in(silence, host, segment, seen, gap_is_down);
     return ruled && while_down.outcome.cause == Cause::kOffAir ? while_down : ruled;
   }
   return std::nullopt;

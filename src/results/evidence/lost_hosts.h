@@ -77,6 +77,7 @@ class LostHosts {
   std::set<std::uint32_t> owing(const SightingsOf& sightings_of) const;
 
  private:
+  int format_;
   std::map<std::uint32_t, std::vector<Silence>> silences_;  // By host.
 };
 

@@ -37,7 +37,7 @@ struct TowersWord {
   bool reached_a_host = false;
   // A collector also stored a tower's reports when the hosts' batches were due.
   bool storing_when_due = false;
-  // The hosts whose batches name no collector that they heard.
+  // The hosts whose batches name no collector that they heard. Format 5 took that for a cut.
   std::set<std::uint32_t> deaf_hosts;
   Sightings sightings;
   // The run's. Rule 7 below and the doubt of rule 4 came after kFormatOf05.
@@ -73,6 +73,7 @@ struct WhileDown {
 //    lag. The towers may have lost their link to every host. Its misses are kInDoubt if a host
 //    that claims no cut had those slots late, or was paused.
 // 5. So are those of a host that was partly away, unless a host that listened lacked the slots too.
+//    A host is partly away for witnessed slots that it lost between a cut and its next bundle.
 // 6. On a host that lacked slots and has no claim, every phone is present, whatever else befell it.
 //    Other kFeed becomes kOffAir unless each of those slots was sent in good time or is witnessed,
 //    or every slot of a block that was only late.

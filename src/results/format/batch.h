@@ -108,6 +108,17 @@ struct Incarnation {
     };
     std::optional<FeedFailure> feed_failure;
 
+    // It ran on after sealing this segment, and still lacked a reading for both towers. So it
+    // was not its later end that left them unconfirmed.
+    struct Unanswered {
+      std::uint32_t segment = 0;
+      // If it heard no collector meanwhile, those for which it listened.
+      CollectorSet silent_collectors = 0;
+
+      bool operator==(const Unanswered&) const = default;
+    };
+    std::optional<Unanswered> unanswered;
+
     // The host or a receiver took at least so many segments to resume, which is too many.
     std::uint32_t slow_resume = 0;
 
@@ -218,11 +229,21 @@ struct Batch {
   // It has no excuse, since some collectors answered it. It asked these in vain for as long as a
   // cut with relays takes, so the others may have been cut off along with it.
   CollectorSet silent_collectors = 0;
+  // It has no excuse, but had been cut off. It then heard a collector again, and the slots were
+  // lost before its next bundle came. So the cut may have healed link by link.
+  struct LastCut {
+    // These were silent while that segment was due to be sent.
+    CollectorSet collectors = 0;
+    std::uint32_t segment = 0;
+
+    bool operator==(const LastCut&) const = default;
+  };
+  LastCut last_cut;
   // Some slots came with less than half the lead to spare, too late to be sure of reaching others.
   bool lagged = false;
   // Some came so late that they left the phones less than a frame's time.
   bool overdue = false;
-  // The collectors, on no tower's machine, that it heard all the while since the block's first
+  // The collectors, apart from this host, that it heard all the while since the block's first
   // slot was due to be sent, and those of them that were storing its reports.
   CollectorSet collectors_heard = 0;
   CollectorSet storing = 0;

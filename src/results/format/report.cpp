@@ -182,6 +182,7 @@ Batch unseal_batch(const Report& report) {
           .partly_away = sealed.partly_away(),
           .collectors = sealed.collectors(),
           .silent_collectors = sealed.silent_collectors(),
+          .last_cut = {sealed.last_cut_collectors(), sealed.last_cut_segment()},
           .lagged = sealed.lagged(),
           .overdue = sealed.overdue(),
           .collectors_heard = sealed.collectors_heard(),
@@ -243,6 +244,10 @@ Incarnation unseal_incarnation(const Report& report) {
                                    mark.tower()};
       incarnation.mark->boot = mark.read_at().boot();
     }
+    if (mark.has_unanswered()) {
+      incarnation.mark->unanswered = {mark.unanswered().segment(),
+                                      mark.unanswered().silent_collectors()};
+    }
     if (mark.has_feed_failure()) {
       const auto& failure = mark.feed_failure();
       require(failure.begin() <= failure.end());
@@ -275,6 +280,8 @@ Report seal(const Batch& batch) {
   sealed.set_partly_away(batch.partly_away);
   sealed.set_collectors(batch.collectors);
   sealed.set_silent_collectors(batch.silent_collectors);
+  sealed.set_last_cut_collectors(batch.last_cut.collectors);
+  sealed.set_last_cut_segment(batch.last_cut.segment);
   sealed.set_lagged(batch.lagged);
   sealed.set_overdue(batch.overdue);
   sealed.set_collectors_heard(batch.collectors_heard);
@@ -337,6 +344,11 @@ Report seal(const Incarnation& incarnation) {
       sealed.mutable_mark()->set_at_most_ns(mark->reading->at_most.count());
       sealed.mutable_mark()->set_alone_for_ns(mark->reading->alone_for.count());
       sealed.mutable_mark()->set_tower(mark->reading->tower);
+    }
+    if (const auto& unanswered = mark->unanswered) {
+      auto& stored = *sealed.mutable_mark()->mutable_unanswered();
+      stored.set_segment(unanswered->segment);
+      stored.set_silent_collectors(unanswered->silent_collectors);
     }
     if (const auto& failure = mark->feed_failure) {
       auto& stored = *sealed.mutable_mark()->mutable_feed_failure();

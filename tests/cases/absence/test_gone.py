@@ -6,7 +6,7 @@ import shutil
 import signal
 import time
 
-from cases.harness.case import conclude
+from cases.harness.case import conclude, enter_namespaces
 from cases.harness.cluster import small_cluster
 from cases.harness.processes import children
 from cases.harness.runs import STAND
@@ -35,6 +35,19 @@ def test_hosts_that_are_taken_away_are_gone_and_not_waited_for():
         found == ("kept", ["host-3", "host-4"], None) and waited_s < 15,
         f"{found} after {waited_s:.1f} s",
     )
+
+
+@fault_case("T204")
+def test_a_host_stays_gone_when_the_only_collector_without_a_tower_dies():
+    enter_namespaces()
+    cluster = small_cluster(2, STAND, place=lambda name: f"127.106.0.{name[-1]}").start().serving()
+    run = cluster.run("run", "--segments=7", "--wait=30").on_air()
+    run.at(1.5)
+    cluster.stop("host-2")
+    cluster.kill("collector-3")
+    verdict = run.result()
+    gone, doubted = verdict["absences"].get("gone", 0), verdict["causes"].get("in_doubt", 0)
+    conclude(gone > 0 and not doubted, f"{gone} gone, and {doubted} in doubt")
 
 
 @fault_case("S363")

@@ -122,7 +122,8 @@ TEST_F(ContactLogTest, SlotsThatACutOnlyHeldUpAreClaimedToo) {
   pass(2900ms, Hears::kNobody);
   pass(2s, Hears::kBundles);
   Batch batch{.segment = 2, .outcomes = {{0, Cause::kMissed}}};
-  log.explain(batch, schedule, origin, RangeSet({0, 9}));
+  log.explain(batch, schedule, origin,
+              {RangeSet({0, 9}), schedule.timeline().block_end(batch.segment)});
   EXPECT_EQ(batch.excuse, Excuse::kCut);
 }
 

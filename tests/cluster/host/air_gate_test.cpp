@@ -147,7 +147,9 @@ TEST_F(AirGateTest, ASlotIsOverdueOnlyIfItCostThePhonesTime) {
   EXPECT_EQ(visible(0), RangeSet({0, kBudget}));
   EXPECT_EQ(gate.time_lost(0), 1ms);
   Batch batch;
-  EXPECT_EQ(gate.add_to(batch), RangeSet({50, kBudget}));
+  const OverdueSlots overdue = gate.add_to(batch);
+  EXPECT_EQ(overdue.slots, RangeSet({50, kBudget}));
+  EXPECT_EQ(overdue.came_by, opening(0) + 1ms);
   EXPECT_TRUE(batch.overdue);
 }
 
@@ -156,6 +158,14 @@ TEST_F(AirGateTest, ABlockHasLaggedIfASlotCameWithUnderHalfTheLeadToSpare) {
   gate.hold(run.bundle(1, {7, 9}), air_time(1, 7) - kLead / 2 + 1ms);
   EXPECT_FALSE(seal(0).lagged);
   EXPECT_TRUE(seal(1).lagged);
+}
+
+TEST_F(AirGateTest, SlotsThatCameBeforeTheTimeWasKnownLagOnlyIfThatWasLate) {
+  gate.hold(run.bundle(0, {7, 9}), std::nullopt);
+  gate.hold(run.bundle(1, {7, 9}), std::nullopt);
+  gate.begin_with(0, air_time(1, 7) - kLead / 2);
+  EXPECT_TRUE(seal(0).lagged);
+  EXPECT_FALSE(seal(1).lagged);
 }
 
 TEST_F(AirGateTest, StrayPacketsAreMissingAndASecondPlanIsNoted) {

@@ -3,10 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "cluster/feed/timing.h"
 #include "cluster/host/sealing.h"
-#include "cluster/receiver/timetable.h"
+#include "cluster/host/turn.h"
 #include "results/format/envelope.h"
 
 namespace layercast {
@@ -22,10 +23,23 @@ RunSettings settings_of(Scenario scenario, std::uint32_t hosts) {
   return {.id = kRun, .scenario = std::move(scenario), .hosts = hosts};
 }
 
+CollectorSet apart_from(RoleKind role, std::uint32_t index, std::uint32_t machines) {
+  const auto place = [&](RoleKind kind, std::uint32_t number) {
+    if (machines == 0)
+      return Node{kind, number, fmt::format("{}-{}", fmt::underlying(kind), number)};
+    const bool is_fourth = machines == 4 && kind == RoleKind::kHost;
+    return Node{kind, number, std::to_string(is_fourth ? 3 : number % std::min(machines, 3U))};
+  };
+  Layout layout;
+  for (std::uint32_t i = 0; i < kCollectors; ++i)
+    layout.nodes.push_back(place(RoleKind::kCollector, i));
+  return collectors_apart_from(place(role, index), layout);
+}
+
 }  // namespace
 
 History::History(const Scenario& scenario, std::uint32_t hosts, std::vector<Breakdown> outages,
-                 Duration linger)
+                 Duration linger, std::uint32_t machines)
     : settings_(settings_of(scenario, hosts)),
       outages_(std::move(outages)),
       linger_(linger),
@@ -33,7 +47,11 @@ History::History(const Scenario& scenario, std::uint32_t hosts, std::vector<Brea
       hosts_(hosts) {
   for (std::uint32_t tower = 0; tower < kTowerWriters; ++tower) {
     collect(Incarnation{kRun, kFirstTowerWriter + tower, 1});
-    masts_.push_back({SendLog(schedule_, now())});
+    masts_.push_back(
+        {.log = SendLog(schedule_, now()), .apart = apart_from(RoleKind::kTower, tower, machines)});
+  }
+  for (std::uint32_t host = 0; host < hosts; ++host) {
+    hosts_[host].apart = apart_from(RoleKind::kHost, host, machines);
   }
   Duration end = scenario.deadline_of(scenario.segments);
   const Duration first_verdict = scenario.deadline_of(scenario.segments - 1) + kFirstVerdict;
@@ -115,7 +133,11 @@ void History::step_tower(std::uint32_t index) {
     }
     if (works(kCollectorStores, i)) storing |= 1U << i;
   }
-  tower.log.note_contact(tower.store_heard_at, tower.answers, now());
+  AnswerTimes answers{};
+  for (std::uint32_t i = 0; i < kCollectors; ++i) {
+    if ((tower.apart >> i & 1) != 0) answers.at(i) = tower.answers.at(i);
+  }
+  tower.log.note_contact(tower.store_heard_at, answers, now());
   tower.log.note_children(take_linked(tower.links), now());
   while (auto record = tower.log.take_record(tower.next)) {
     record->storing &= storing;
@@ -240,7 +262,8 @@ bool History::listen_to_collectors(std::uint32_t index) {
     if (!in_reach) process.linked_at.at(i) = now() + kRedial;
     Instant& answered_at = process.heard.collector.at(i);
     if (now() - answered_at > kLongestQuiet) process.answered_since.at(i) = now();
-    if (now() >= process.linked_at.at(i) && asks()) answered_at = now() + 1ms;
+    const bool is_apart = (hosts_[index].apart >> i & 1) != 0;
+    if (is_apart && now() >= process.linked_at.at(i) && asks()) answered_at = now() + 1ms;
     if (now() >= process.linked_at.at(i)) open(collectors_.at(i), index);
     any = any || in_reach;
   }
@@ -306,8 +329,10 @@ void History::take(Process& process, const RangeSet& slots) const {
     for (SlotNumber slot = range.begin; slot < range.end; ++slot) {
       if (!schedule_.is_in_good_time(slot, time_))
         process.lagged.insert(schedule_.segment_of(slot));
-      if (time_ > schedule_.needed_by(schedule_.segment_of(slot)))
-        process.overdue.add(Range::only(slot));
+      const BlockSlot place = schedule_.in_block(slot);
+      if (time_ <= schedule_.needed_by(place.segment)) continue;
+      process.overdue[place.segment].slots.add(Range::only(place.slot));
+      process.overdue[place.segment].came_by = time_;
     }
     process.held.add(range);
     process.heard.bundle = process.heard.back_end = now() + 1ms;
@@ -342,15 +367,22 @@ void History::seal_due(std::uint32_t index) {
                 .incarnation = process.lineage.progress()->incarnation.id,
                 .segment = segment,
                 .lagged = process.lagged.contains(segment)};
-    RangeSet overdue;
+    const OverdueSlots& overdue = process.overdue[segment];
     for (std::uint32_t slot = 0; slot < scenario_.budget; ++slot) {
       const SlotNumber number = schedule_.first_slot_of(segment) + slot;
       if (!process.held.contains(number)) batch.missing_slots.add(Range::only(slot));
-      if (process.overdue.contains(number)) overdue.add(Range::only(slot));
     }
     batch.outcomes = {{0, batch.missing_slots.empty() ? Cause::kNone : Cause::kFeed}};
-    const Interval turn = turn_of(scenario_, segment);
-    if (process.log.was_paused(kOrigin + turn.from, kOrigin + turn.to)) {
+    const Interval times = turn_of(scenario_, segment);
+    const Turn turn{segment, kOrigin + times.from, kOrigin + times.to};
+    if (!works(kTimeToSpare, index)) {
+      batch.overdue = !overdue.slots.empty();
+      if (batch.overdue) batch.outcomes[0].cause = Cause::kFeed;
+      if (process.log.was_paused(turn.ends - scenario_.times().frame_length(), turn.ends)) {
+        batch.outcomes[0].cause = Cause::kMissed;
+      }
+    }
+    if (turn.is_paused(scenario_, std::bind_front(&ContactLog::was_paused, &process.log))) {
       batch.mark_absent(Absence::kPaused);
     }
     const Duration sent_from = schedule_.send_time(schedule_.first_slot_of(segment));
@@ -360,6 +392,8 @@ void History::seal_due(std::uint32_t index) {
     batch.children = process.children.between(kOrigin + sent_from,
                                               kOrigin + scenario_.times().block_end(segment));
     process.log.explain(batch, schedule_, kOrigin, overdue);
+    batch.collectors &= hosts_[index].apart;
+    batch.silent_collectors &= hosts_[index].apart;
     if (!batch.needs_witnesses() && batch.outcomes[0].absent == Absence::kPresent) {
       played.emplace(index, segment);
     }

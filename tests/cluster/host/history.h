@@ -52,6 +52,7 @@ enum Part : std::uint32_t {
   kNoSupervisor = 1 << 20,     // Meanwhile it has one, which no fault of its process stops.
   kOtherRelays = 1 << 21,      // Of those that it strikes, all read from the first alone.
   kHostToFirstCollector = 1 << 22,
+  kTimeToSpare = 1 << 23,  // Its phone needs a whole frame's time, as the last of a crowd does.
 };
 // For a zone, the numbers of the bits that follow the hosts'.
 inline constexpr std::uint32_t kFirstCollectorBit = 8;
@@ -80,9 +81,10 @@ using HostSegments = std::set<HostSegment>;
 // Each host has one phone, which needs every slot.
 class History {
  public:
-  // A link stays open for `linger` after it last worked.
+  // A link stays open for `linger` after it last worked. With `machines`, each role is dealt to up
+  // to three in turn, and a fourth has the hosts. Otherwise each node has its own.
   History(const Scenario& scenario, std::uint32_t hosts, std::vector<Breakdown> outages,
-          Duration linger = {});
+          Duration linger = {}, std::uint32_t machines = 0);
 
   // By the faults alone: whether the host was dead, paused or without feed and witness at any time
   // from `from` to `to`.
@@ -118,7 +120,7 @@ class History {
     std::optional<std::uint32_t> unsealed;  // Once it knows the time.
     std::optional<FeedFailures> feed_failures;
     RangeSet held;
-    RangeSet overdue;
+    std::map<std::uint32_t, OverdueSlots> overdue;  // By segment.
     std::set<std::uint32_t> lagged;
     std::deque<std::pair<Item, Duration>> unsaved;
     // What its children have told it.
@@ -133,6 +135,7 @@ class History {
     std::optional<IncarnationProgress> synced;
     std::vector<Item> spooled;  // And not delivered.
     std::vector<Duration> away_at;
+    CollectorSet apart = 0;
   };
 
   struct Mast {
@@ -144,6 +147,7 @@ class History {
     AnswerTimes answers{};
     OpenLinks links;
     std::array<RangeSet, kCollectors> unread_rolls;
+    CollectorSet apart = 0;
   };
 
   Instant now() const;

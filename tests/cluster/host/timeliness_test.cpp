@@ -18,7 +18,7 @@ class TimelinessTest : public testing::Test {
   Batch seal(Duration decoded_by, const Readings& readings, Outcome outcome = {1, Cause::kNone}) {
     Batch batch{.outcomes = {outcome}};
     timeliness.note_decoding(0, Instant(), Instant(decoded_by));
-    timeliness.add_to(batch, readings);
+    timeliness.add_to(batch, readings, Instant(decoded_by + 1s));
     return batch;
   }
   static ClockReading reading(Duration at, Duration lag = {}) { return {Instant(at), at + lag}; }
@@ -55,6 +55,16 @@ TEST_F(TimelinessTest, ALaterReadingIsReportedOnceAndOnlyIfItIsTheFirstOrConfirm
   EXPECT_THAT(timeliness.review(Readings{reading(1h)}), ElementsAre(reading(1h)));
   EXPECT_THAT(timeliness.review(Readings{reading(2h)}), IsEmpty());
   EXPECT_FALSE(timeliness.is_waiting());
+}
+
+TEST_F(TimelinessTest, ABatchIsUnansweredOnceUnlessItIsConfirmedForBothTowers) {
+  seal(1s, {{Instant(1100ms), 1100ms, 1min, 0b01}});
+  EXPECT_THAT(timeliness.take_unanswered(Instant(1999ms)), IsEmpty());
+  EXPECT_THAT(timeliness.take_unanswered(Instant(2s)), ElementsAre(0));
+  EXPECT_THAT(timeliness.take_unanswered(Instant(1h)), IsEmpty());
+  seal(1s, {});
+  timeliness.review(Readings{reading(1min)});
+  EXPECT_THAT(timeliness.take_unanswered(Instant(1h)), IsEmpty());
 }
 
 TEST_F(TimelinessTest, ALoneTowersReadingIsNotedInTheBatchAndTheOthersIsStillAwaited) {

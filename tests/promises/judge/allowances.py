@@ -296,9 +296,22 @@ class Allowances:
             if segment not in sure and loss.host in self._fed_hosts(segment):
                 continue
             excuse = Excuse.AWAY | Excuse.PROVED_GONE if segment in sure else UNPROVEN
-            if segment in away and self._fed_hosts(segment):
+            if segment in away and (self._fed_hosts(segment) or self._were_all_away(segment)):
                 excuse |= Excuse.GONE
             self._grant(as_a_wipe, range(segment, segment + 1), Excuse.LOWER | excuse)
+
+    def _were_all_away(self, segment: int) -> bool:
+        """Whether each host had a fault of its own that can keep it from reporting the block."""
+        timeline = self._timeline
+        span = timeline.passage(segment)[0], timeline.deadline(segment) + SEALING_S
+        stops = (f for f in timeline.faults_of("host") if f.kind in KILLS | {Kind.PAUSE})
+        stopped = {
+            index_of(f.node) for f in stops if not f.spares_the_node and overlap(f.span, span)
+        }
+        return all(
+            host in stopped or any(overlap(cut, span) for cut in self._links.alone[host])
+            for host in range(timeline.settings.hosts)
+        )
 
     def _may_have_been_unfed(self, kill: Fault, stopped: float, segment: int) -> bool:
         """Whether the feed may have lost the block anyway, just before the kill or after it."""
@@ -375,6 +388,8 @@ class Allowances:
         timeline, excuse = self._timeline, Excuse(0)
         seeming = widened((pause.start - WATCH_S, pause.end + MOST_DOUBT_S), timeline.slack_s)
         begins, ends = timeline.turn(segment)
+        if seeming[1] - seeming[0] >= SHORTEST_CUT_S + MOST_DOUBT_S:
+            begins = ends - timeline.settings.segment_s
         if not pause.spares_the_node and not _is_covered(pause.span):
             excuse |= Excuse.PAUSED if seeming[0] <= ends else Excuse(0)
         elif overlap(seeming, (begins, ends)):
@@ -460,7 +475,11 @@ class Allowances:
         cut = self._plain_cut(host, unfed, segment)
         if cut is None:
             passage = widened(self._timeline.passage(segment), JOINING_S)
-            unheard = any(overlap(span, passage) for span in self._links.unheard[host])
+            cuts = self._links.unheard[host]
+            unheard = any(overlap(span, passage) for span in cuts)
+            # Its cut may have healed link by link.
+            if any(unfed[0] < end < min(unfed[1], passage[1]) - STAGGER_S for _, end in cuts):
+                return UNPROVEN
             return self._unproven(host, segment, segment) if unheard else Excuse.UNPROMISED
         if cut[1] - cut[0] < LEAD_S + 2 * self._timeline.slack_s:
             return Excuse(0)

@@ -74,6 +74,14 @@ TEST_F(HostClocksTest, AKillOrACutThatKeptAllReadingsAwayMakesOnlyTheDecodersAbs
   EXPECT_THAT(judged(), ElementsAre(kInDoubt, kMissed));
 }
 
+TEST_F(HostClocksTest, AKillExcusesNoBatchWhoseReadingWasAlreadyOverdue) {
+  records.push_back({.id = 8, .previous = {{.id = 7}}});
+  records.push_back({.mark = {{.of = 7, .unanswered = {{.segment = 1}}}}});
+  EXPECT_THAT(judged(), ElementsAre(Outcome{0, Cause::kMissed, Absence::kDown}, kMissed));
+  batch.segment = 1;
+  EXPECT_THAT(judged(), ElementsAre(kInDoubt, kMissed));
+}
+
 TEST_F(HostClocksTest, AFreezeAtAnUnknownTimeExcusesNoMiss) {
   batch.unconfirmed.reset();
   records.push_back({.mark = {{.of = 7, .frozen = {0, 1}}}});

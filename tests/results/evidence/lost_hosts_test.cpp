@@ -44,6 +44,16 @@ TEST_F(SilentHost, MayBeFedByARelayWithNoPhonesThatNoCollectorHears) {
   EXPECT_TRUE(is_gone_in(15));
 }
 
+TEST_F(SilentHost, IsGoneFromItsGoodbyeOnceEveryOtherProcessHasEnded) {
+  records.push_back({.id = 2, .mark = Incarnation::Mark{.end = Incarnation::Previous{1, 2}}});
+  records.push_back({.id = 3, .first_segment = 9});
+  records.push_back({.id = 4, .first_segment = 1});
+  seen.fed.add(Range::only(0));
+  EXPECT_FALSE(is_gone_in(3));
+  records.push_back({.id = 5, .mark = Incarnation::Mark{.end = Incarnation::Previous{4, 1}}});
+  EXPECT_TRUE(is_gone_in(3));
+}
+
 TEST_F(SilentHost, IsNotGoneFromWhatAParentSawItSealAfterItsGoodbye) {
   records.push_back({.id = 2, .mark = Incarnation::Mark{.end = Incarnation::Previous{1, 2}}});
   records.push_back({.id = 3, .first_segment = 9});

@@ -25,6 +25,7 @@ Batch eventful_batch() {
   batch.excuse = Excuse::kCutWithRelays;
   batch.collectors = 0b110;
   batch.silent_collectors = 0b100;
+  batch.last_cut = {0b101, 3};
   batch.unconfirmed = {4, Instant(9s), 0b10};
   batch.lagged = batch.overdue = true;
   batch.collectors_heard = 0b011;
@@ -74,6 +75,7 @@ TEST(Report, AnIncarnationComesBackWithOrWithoutItsPredecessor) {
   incarnation.unsaved = {7, {1, 2}, 4, 0};
   incarnation.mark = {3, {4, 6}, ClockReading{Instant(9s), 8s, 2s, 0b10}};
   incarnation.mark->end = incarnation.previous;
+  incarnation.mark->unanswered = {7, 0b101};
   incarnation.mark->last_roll = Roll{0b110, RangeSet({1, 5})};
   EXPECT_EQ(std::get<Incarnation>(unseal(seal(incarnation))), incarnation);
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <functional>
 #include <utility>
 
 #include "cluster/host/receivers/child_state.h"
@@ -163,16 +164,17 @@ void ReceiverProcess::doubt_misses(Batch& batch, Doubt doubt) const {
   }
 }
 
-bool ReceiverProcess::was_paused(Instant from, Instant to) const {
-  return paused_.touch(from, to) || held_.touch(from, to);
+bool ReceiverProcess::was_paused(Instant from, Instant to, Duration shortest) const {
+  return paused_.touch(from, to, shortest) || held_.touch(from, to, shortest);
 }
 
 // Only the kernel's word is evidence. A receiver that merely stands still may be waiting for its
 // memory or its disk, which is overload.
 Absence ReceiverProcess::absence_in(const Turn& turn) const {
   if (down_.touch(turn.begins, turn.ends)) return Absence::kDown;
-  return was_paused(turn.pauses_count_from(scenario_), turn.ends) ? Absence::kPaused
-                                                                  : Absence::kPresent;
+  const bool is_paused =
+      turn.is_paused(scenario_, std::bind_front(&ReceiverProcess::was_paused, this));
+  return is_paused ? Absence::kPaused : Absence::kPresent;
 }
 
 Duration ReceiverProcess::cpu_time() const {

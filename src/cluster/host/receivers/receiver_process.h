@@ -1,38 +1,19 @@
 // A host's watch over one receiver, through all its restarts, and the evidence of its absence.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
 
 #include "cluster/host/time_spans.h"
+#include "cluster/host/turn.h"
 #include "cluster/receiver/receiver.h"
-#include "cluster/receiver/timetable.h"
 #include "os/out_of_memory.h"
 #include "os/process.h"
 #include "results/format/batch.h"
 
 namespace layercast::inline host {
-
-// A segment that is being sealed, and its turn on this machine's clock.
-struct Turn {
-  std::uint32_t segment = 0;
-  Instant begins;
-  Instant ends;
-
-  // Under a short deadline phones are played before their turn, which a pause prevents.
-  Instant pauses_count_from(const Scenario& scenario) const {
-    constexpr Duration kShortestTurn = std::chrono::seconds(1);
-    return std::min(begins, ends - std::min(scenario.times().frame_length(), kShortestTurn));
-  }
-
-  // The block's opening. No earlier pause can have cost a phone anything.
-  Instant opening(const Scenario& scenario) const {
-    return ends - (turn_of(scenario, segment).to - scenario.times().opening(segment));
-  }
-};
 
 class ReceiverProcess {
  public:
@@ -88,7 +69,7 @@ class ReceiverProcess {
 
  private:
   void doubt_misses(Batch& batch, Doubt doubt) const;
-  bool was_paused(Instant from, Instant to) const;
+  bool was_paused(Instant from, Instant to, Duration shortest = {}) const;
   Absence absence_in(const Turn& turn) const;
   std::uint32_t segments_to_resume(Instant at) const;
   Duration take_cpu_time();
