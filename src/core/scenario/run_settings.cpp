@@ -6,6 +6,7 @@
 #include "core/base/bytes.h"
 #include "core/channel/radio/propagation.h"
 #include "core/scenario/limits.h"
+#include "core/scenario/packed_numbers.h"
 #include "core/scenario/schema/schema.h"
 
 namespace layercast::inline scenario {
@@ -69,7 +70,7 @@ Json keys_of(const RadioLink& radio) {
   if (radio.seats->is_range) {
     table["sinr_db"] = Json::array({seats.back(), seats.front()});
   } else {
-    table["sinr_db"]["seats"] = seats;
+    table["sinr_db"]["packed_seats"] = pack_numbers(seats);
   }
   if (const std::optional<Fading>& fading = radio.propagation->fading())
     table["fading"] = {{"doppler_hz", fading->doppler_hz}, {"rician_k", fading->rician_k}};
@@ -251,8 +252,15 @@ class StoredAttachments : public Attachments {
 
   SeatMap read_seats(const Setting& table) override {
     SeatMap map;
-    for (const Setting& seat : table["seats"].list(kMaxSeats))
-      map.sinr_db.push_back(seat.number(kSinrDb));
+    if (table["seats"]) {  // Up to format 4.
+      for (const Setting& seat : table["seats"].list(kMaxSeats))
+        map.sinr_db.push_back(seat.number(kSinrDb));
+    } else {
+      auto seats = unpack_numbers(table["packed_seats"].text(), kMaxSeats);
+      if (!seats || seats->front() > kSinrDb.high || seats->back() < kSinrDb.low)
+        table.refuse("is damaged");
+      map.sinr_db = std::move(*seats);
+    }
     if (!std::ranges::is_sorted(map.sinr_db, std::greater())) table.refuse("is out of order");
     return map;
   }

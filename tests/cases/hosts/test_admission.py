@@ -2,13 +2,14 @@
 
 import json
 import os
+import random
 import re
 import sys
 
 from cases.harness.case import KESTREL, conclude, enter_namespaces, write
 from cases.harness.cluster import bare_cluster
-from cases.harness.commands import sets
-from cases.harness.runs import STAND
+from cases.harness.commands import fault, sets
+from cases.harness.runs import STAND, Run
 from cases.marks import fault_case
 
 
@@ -84,3 +85,25 @@ def test_hosts_with_names_of_their_own_take_turns_on_a_shared_core():
     run = cluster.run("run", "--segments=2", "--receivers-per-host=1", scenario=STAND).on_air()
     sharing = json.loads((run.out / "run.json").read_text()).get("sharing")
     conclude(sharing == [4] * 4, f"the hosts take turns among {sharing}")
+
+
+@fault_case("T106")
+def test_a_host_resumes_in_time_with_large_tables_of_seats():
+    dice = random.Random(1)
+    write("seats.csv", ["SINR", *(f"{15 + abs(dice.gauss(0, 4)):.3f}" for _ in range(250_000))])
+    scenario = """
+segments = 7
+carrier = { standard = "lte-broadcast", mhz = 10, subframes = 6, mcs = [9] }
+video.layer_kbps = [300, 1000]
+"""
+    for number in range(6):
+        scenario += f"""
+[[group]]
+name = "stand-{number}"
+phones = 100
+target_layer = 2
+sinr_db = {{ file = "seats.csv", column = "SINR" }}
+fading = false
+"""
+    took = Run("run", scenario + fault(1.5, "restart", "host-1")).result()["slowest_resume"]
+    conclude(0 < took <= 2, f"the host took {took} segments to resume")

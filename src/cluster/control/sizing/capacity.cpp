@@ -166,6 +166,16 @@ std::optional<Shortage> refuse_receivers(double cores, const Scenario& scenario,
   if (auto refusal = refuse_nodes(cores, scenario, costs, tenants)) return refusal;
   if (auto refusal = refuse_margin(cores - tenants.cores_for_restarts, scenario, costs, tenants))
     return refusal;
+  // A host that restarts reads them, and then its receivers' starter does. Fetching and verifying
+  // them, and the starts themselves, have the other half of the time.
+  if (const Duration allowed = kSegmentsToResume * scenario.times().frame_length() / 2;
+      2 * costs.settings > allowed) {
+    return Shortage{fmt::format("to resume within {} segments, a host must read the scenario in "
+                                "{:.0f} ms, and it takes {:.0f} ms",
+                                kSegmentsToResume, to_seconds(allowed) * 1000,
+                                to_seconds(2 * costs.settings) * 1000),
+                    "smaller tables and traces or longer segments"};
+  }
   const Load load = load_on(cores, scenario, costs, tenants);
   if (load.waking < load.usable) return std::nullopt;
   return Shortage{.limit = fmt::format(

@@ -10,6 +10,7 @@
 #include "cluster/store/store_client.h"
 #include "core/coding/encoder.h"
 #include "core/planner/run/planner_memory.h"
+#include "core/scenario/run_settings.h"
 #include "core/scenario/source.h"
 #include "os/clock.h"
 
@@ -136,7 +137,19 @@ Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_
           .dearest_phone = time_dearest_phone(scenario, for_a_phone, Scratch::kAmple),
           .dearest_lone_phone = leaves_a_phone_alone(scenario.phones(), receivers)
                                     ? time_dearest_phone(scenario, for_a_phone, Scratch::kLean)
-                                    : Duration()};
+                                    : Duration(),
+          .settings = time_settings(scenario)};
+}
+
+Duration time_settings(const Scenario& scenario) {
+  const auto once = [&] {
+    const Duration before = process_cpu_time();
+    parse_run_settings(serialize(RunSettings{.scenario = scenario}));
+    return process_cpu_time() - before;
+  };
+  // Only a short timing can be much disturbed.
+  const Duration first = once();
+  return first < kLongestSampling ? std::min(first, once()) : first;
 }
 
 DearestPlans dearest_plans(const Planner& planner) {

@@ -82,6 +82,7 @@ MachineSpeed measure_speed(const Scenario& scenario, DearestPlans plans, const E
       costs.phone = time_on_all_cores(scenario, segment, costs.phone, cores);
     }
     costs.receiver = time_receivers(scenario, segment, receivers, costs.phone.cpu);
+    costs.settings = time_settings(scenario);
 
     std::optional<EncodedSegment> other;
     if (plans.for_a_phone.segment != segment.air().segment)

@@ -17,6 +17,7 @@ wire::NodeStatus::TrialResult::Speed message_of(const MachineSpeed& speed) {
   message.set_start_own_ns(costs.receiver.start.own.count());
   message.set_planning_ns(costs.planning.count());
   message.set_encoding_ns(costs.encoding.count());
+  message.set_settings_ns(costs.settings.count());
   return message;
 }
 
@@ -32,6 +33,7 @@ MachineSpeed speed_in(const wire::NodeStatus::TrialResult::Speed& message) {
   costs.receiver.start.own = Duration(message.start_own_ns());
   costs.planning = Duration(message.planning_ns());
   costs.encoding = Duration(message.encoding_ns());
+  costs.settings = Duration(message.settings_ns());
   return {message.cores(), costs, message.processor()};
 }
 

@@ -136,6 +136,16 @@ TEST(Sizing, GivesAHostNoMoreReceiversThanItCanRestartInTwoSegments) {
   EXPECT_THAT(crowded.remedy, HasSubstr(std::to_string(usual.receivers_per_host / 2)));
 }
 
+TEST(Sizing, RefusesAScenarioThatAHostCouldNotReadAgainInTime) {
+  const auto size = [](Duration settings) {
+    return size_for({4, kPlentyOfMemory}, crowd_of(10),
+                    {.phone = phone_of(20us), .settings = settings}, {});
+  };
+  EXPECT_GE(size(400ms).phones_that_fit, 10);
+  EXPECT_EQ(size(1200ms).phones_that_fit, 0);
+  EXPECT_THAT(size(1200ms).limit, HasSubstr("to resume within 2 segments"));
+}
+
 TEST(Sizing, RestartsTakeLongerOnFewerCoresButNeverLessThanTheForks) {
   const auto most = [](double cores, Duration set_up) {
     return most_to_restart({set_up, 100us, 900us}, {.segment_ms = 100}, cores);
