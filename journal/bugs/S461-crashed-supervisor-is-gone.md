@@ -15,15 +15,21 @@ The kernel kills a node when its supervisor ends. The host's disk then shows a k
 
 A supervisor that crashes first aborts its node, which records that as its own fault. It then starts anew in the same process. The gap is `failed`, and the host plays on.
 
+A lack of memory can kill both at once. So each batch says whether under a tenth of the memory was free, on the machine or in a control group.
+A host that vanishes after such a batch is `in_doubt`, and not `gone`.
+
 | Not built | Against |
 |---|---|
 | A companion, as under `--once` | One more process for every host, which systemd would end together with the supervisor. |
 | Only abort the node | Without a service manager, nobody would tell the collectors. |
+| Probe the dead host's port | A container's address dies with it, and a machine that is given back may still refuse connections. |
 
 ## Cost
 
-A supervisor leaves no core dump. One that gets SIGKILL, also for lack of memory, still looks like a lost machine until its host starts again on that disk.
+A supervisor leaves no core dump. A host reads the kernel's figures of memory once a second, and a full machine that is truly lost leaves doubt.
+
+If over a tenth of the memory goes between a host's last batch and its death, or it made no batch, it still looks like a lost machine until it starts again on that disk.
 
 ## Test
 
-`tests/cases`, case S461.
+`tests/cases`, cases S461 and S461b.

@@ -49,13 +49,16 @@ std::uint64_t inode_of(const Path& path) {
   return found.st_ino;
 }
 
-}  // namespace
+struct MemoryLimit {
+  std::uint64_t key, size, free;
+};
 
-MemoryLimits memory_limits(const Path& root) {
+std::vector<MemoryLimit> read_memory_limits(const Path& root) {
   const std::optional<std::uint64_t> kilobytes =
       number_after("MemAvailable:", root / "proc/meminfo");
-  MemoryLimits limits{
-      {0, kilobytes ? *kilobytes * 1024 : std::numeric_limits<std::uint64_t>::max()}};
+  std::vector<MemoryLimit> limits{
+      {0, number_after("MemTotal:", root / "proc/meminfo").value_or(0) * 1024,
+       kilobytes ? *kilobytes * 1024 : std::numeric_limits<std::uint64_t>::max()}};
   for (const MemoryFiles& files :
        {MemoryFiles{"", "memory.max", "memory.current", ""},
         // Past this one nothing is killed, but each allocation is put to sleep.
@@ -71,10 +74,23 @@ MemoryLimits memory_limits(const Path& root) {
         const auto cached = number_after(files.statistic_prefix + cache, group / "memory.stat");
         used -= std::min(used, cached.value_or(0));
       }
-      limits[inode_of(group / files.limit)] = limit - std::min(limit, used);
+      limits.push_back({inode_of(group / files.limit), limit, limit - std::min(limit, used)});
     }
   }
   return limits;
+}
+
+}  // namespace
+
+MemoryLimits memory_limits(const Path& root) {
+  MemoryLimits limits;
+  for (const MemoryLimit& limit : read_memory_limits(root)) limits[limit.key] = limit.free;
+  return limits;
+}
+
+bool is_short_of_memory(const Path& root) {
+  return std::ranges::any_of(read_memory_limits(root),
+                             [](const MemoryLimit& limit) { return limit.free < limit.size / 10; });
 }
 
 Machine this_machine(const Path& root) {

@@ -31,6 +31,9 @@ std::uint64_t cores_id();
 // Differs between such clones, but also between containers on one machine.
 std::string machine_name();
 
+// Under a tenth is free, on the machine or in a control group above this process.
+bool is_short_of_memory(const Path& root = "/");
+
 // The bytes that this process may still write to the disk that holds `path`, or would hold it.
 std::uint64_t free_disk_space(const Path& path);
 

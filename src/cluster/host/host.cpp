@@ -22,11 +22,13 @@
 #include "cluster/host/sealing.h"
 #include "core/base/error.h"
 #include "os/fatal_signals.h"
+#include "os/machine.h"
 #include "results/evidence/lost_hosts.h"
 
 namespace layercast::inline host {
 namespace {
 
+constexpr Duration kMemoryLookPeriod = std::chrono::milliseconds(900);
 constexpr Duration kSetUpRetry = std::chrono::milliseconds(500);
 // Older ones are lost to an operator that has not heard this host meanwhile.
 constexpr std::size_t kStandstillsTold = 64;
@@ -288,6 +290,15 @@ class Host final : public Role {
     batch.collectors_heard = reporter_.heard_since(sent_from);
   }
 
+  // A look reads several files, so short segments share one.
+  bool was_short_of_memory() {
+    if (const Instant now = BootClock::now(); now >= next_look_at_memory_) {
+      next_look_at_memory_ = now + kMemoryLookPeriod;
+      short_of_memory_ = is_short_of_memory();
+    }
+    return short_of_memory_;
+  }
+
   void mark(const std::optional<FeedFailures::Failure>& failure) {
     if (failure) reporter_.mark_feed_failure(*failure);
   }
@@ -306,6 +317,7 @@ class Host final : public Role {
                 [this, times = scenario.times()](Batch batch, Instant sent_from) {
                   add_links(batch, sent_from, times);
                   children_.forget_before(sent_from);
+                  batch.short_of_memory = was_short_of_memory();
                   reporter_.report(std::move(batch));
                 },
             .drafted =
@@ -324,6 +336,8 @@ class Host final : public Role {
   RunId run_id_ = 0;
   bool only_relays_ = false;
   bool is_leaving_ = false;
+  bool short_of_memory_ = false;
+  Instant next_look_at_memory_;
   LinkLog children_;
   std::string set_up_failure_;
   std::vector<Standstill> standstills_;

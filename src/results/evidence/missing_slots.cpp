@@ -11,8 +11,6 @@ using namespace std::chrono_literals;
 // the collectors until 0.5 s before its block opens.
 constexpr Duration kTurnToWitness = 1250ms;
 
-constexpr CollectorSet kAllCollectors = 0b111;
-
 bool is_alone(const Batch& batch) {
   return batch.excuse != Excuse::kNone && batch.excuse != Excuse::kCutWithRelays;
 }

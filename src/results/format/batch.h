@@ -42,6 +42,7 @@ enum class Death : std::uint8_t {
 
 // A bit for each collector, from the lowest.
 using CollectorSet = std::uint32_t;
+inline constexpr CollectorSet kAllCollectors = 0b111;
 
 // Whom the collectors had links to for some time, as a tower was told.
 struct Roll {
@@ -281,6 +282,8 @@ struct Batch {
   Histogram acknowledgement_times;
   // The hosts that had a link to its feed at any time while the block was on its way.
   RangeSet children;
+  // As is_short_of_memory(). The kernel may then kill the host together with its supervisor.
+  bool short_of_memory = false;
 
   // It was saved as the turn ended, and its process ended before the seal. See drafts.h.
   bool is_draft = false;

@@ -200,6 +200,7 @@ Batch unseal_batch(const Report& report) {
           .feed_delays = unpack(sealed.feed_delays()),
           .acknowledgement_times = unpack(sealed.acknowledgement_times()),
           .children = from_stored(sealed.children()),
+          .short_of_memory = sealed.short_of_memory(),
           .is_draft = sealed.is_draft(),
           .format = format_of(report)};
 }
@@ -282,6 +283,7 @@ Report seal(const Batch& batch) {
   sealed.set_silent_collectors(batch.silent_collectors);
   sealed.set_last_cut_collectors(batch.last_cut.collectors);
   sealed.set_last_cut_segment(batch.last_cut.segment);
+  sealed.set_short_of_memory(batch.short_of_memory);
   sealed.set_lagged(batch.lagged);
   sealed.set_overdue(batch.overdue);
   sealed.set_collectors_heard(batch.collectors_heard);

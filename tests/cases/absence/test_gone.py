@@ -4,9 +4,10 @@ import os
 import resource
 import shutil
 import signal
+import subprocess
 import time
 
-from cases.harness.case import conclude, enter_namespaces
+from cases.harness.case import TMP, conclude, enter_namespaces
 from cases.harness.cluster import small_cluster
 from cases.harness.processes import children
 from cases.harness.runs import STAND
@@ -110,6 +111,33 @@ def test_nor_one_whose_supervisor_crashes():
     verdict = run.result()
     gone, failed = verdict["absences"].get("gone", 0), verdict["causes"].get("failed", 0)
     conclude(not gone and failed > 0, f"{gone} gone, and {failed} failed")
+
+
+def fate_of_a_host_that_vanishes():
+    """The segments for which it is gone, and in doubt. Its links fall silent, and stay open."""
+    cluster = small_cluster(2, STAND).start().serving()
+    run = cluster.run("run", "--segments=12", "--wait=15").on_air()
+    run.at(2.8)
+    cluster.signal(signal.SIGSTOP, "host-2")
+    verdict = run.result()
+    counts = verdict["absences"].get("gone", 0), verdict["causes"].get("in_doubt", 0)
+    return [2 * count / verdict["phones"] for count in counts]
+
+
+@fault_case("KA14")
+def test_a_host_that_vanishes_leaves_one_segment_in_doubt():
+    gone, doubted = fate_of_a_host_that_vanishes()
+    conclude(gone > 0 and doubted <= 1, f"{gone} segments gone, and {doubted} in doubt")
+
+
+@fault_case("S461b")
+def test_a_host_that_vanishes_while_short_of_memory_is_not_gone():
+    enter_namespaces()
+    memory = TMP / "meminfo"
+    memory.write_text("MemTotal: 400000000 kB\nMemAvailable: 8000000 kB\n")
+    subprocess.run(["mount", "--bind", memory, "/proc/meminfo"], check=True)
+    gone, doubted = fate_of_a_host_that_vanishes()
+    conclude(doubted > 0 and not gone, f"{gone} segments gone, and {doubted} in doubt")
 
 
 @fault_case("S226")
