@@ -90,7 +90,8 @@ But the operator could not copy the last five segments' reports, which the colle
 
 The cluster also showed [S552](bugs/S552-status-gives-up-on-a-large-cluster.md). The operator and the recorder were on neither side of the cut.
 
-The record of the large run has not been judged to its end.
+The record of the large run was judged after the release. It violated four rules, mostly through the five segments that could not be copied.
+And 4,045 phones of the cut zone counted as misses in segment 222, as the cut healed, which is bug KA8.
 
 ### Does the deal hold on machines of unequal speed?
 
