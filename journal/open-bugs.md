@@ -5,15 +5,14 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Lost data
 
-- Left over from [R13](bugs/R13-salvage-drops-whole-reports.md), [J301](bugs/J301-restored-with-the-towers.md),
-  [C21](bugs/C21-older-run-breaks-the-chain.md), [O10](bugs/O10-collector-believes-its-lists.md), [O51](bugs/O51-erasing-needs-room.md)
+- Left over from [C21](bugs/C21-older-run-breaks-the-chain.md), [O10](bugs/O10-collector-believes-its-lists.md), [O51](bugs/O51-erasing-needs-room.md)
 
 ## A false `kept`
 
 - [KA2](bugs/KA2-host-behind-silent-relays.md): A host that is still fed can count as `gone`
 - [KA3](bugs/KA3-one-collector-stalls.md): A failed feed passes for a cut while the only collector in reach stalls
 - Left over from [B123](bugs/B123-frozen-operator-confirms.md), [J204](bugs/J204-fifty-milliseconds-late.md), [B320](bugs/B320-separate-freezes.md),
-  [O60](bugs/O60-two-machine-back-end.md), [J209](bugs/J209-crash-dated-early.md)
+  [O60](bugs/O60-two-machine-back-end.md), [J209](bugs/J209-crash-dated-early.md), [S461](bugs/S461-crashed-supervisor-is-gone.md)
 
 ## A plan that is too small
 
@@ -28,8 +27,8 @@ each first. Where a fix left something over, the end of its file says what.
 - [T109](bugs/T109-backlog-under-a-long-deadline.md): With a long deadline, phones miss after their host's cut has been excused
 - [KA9](bugs/KA9-whole-match-failed-isolation.md): In a whole match, hosts that nothing struck missed outcomes
 - [KA10](bugs/KA10-accepted-crowds-miss.md): With no fault, accepted crowds can miss deadlines
-- Left over from [S550](bugs/S550-timed-while-the-neighbour-idles.md), [S322](bugs/S322-a-lone-phone-is-slower.md),
-  [P8](bugs/P8-slow-host-resumption.md)
+- Left over from [KA8](bugs/KA8-cut-heals-link-by-link.md), [S550](bugs/S550-timed-while-the-neighbour-idles.md),
+  [S322](bugs/S322-a-lone-phone-is-slower.md), [P8](bugs/P8-slow-host-resumption.md)
 
 ## A false figure, or a plan that is too large
 
@@ -43,7 +42,8 @@ each first. Where a fix left something over, the end of its file says what.
 - [KA15](bugs/KA15-doubt-without-the-operator.md): Without the operator, the towers' faults leave decodes `in_doubt`
 - [KA16](bugs/KA16-lasting-delay-leaves-doubt.md): A lasting delay leaves decodes `in_doubt`
 - [KA17](bugs/KA17-cut-on-a-loaded-machine.md): On a loaded machine, a plain cut was `in_doubt`
-- Left over from [C50](bugs/C50-restart-on-a-lossy-network.md), [T402](bugs/T402-early-host-leaves-its-gap.md)
+- Left over from [C50](bugs/C50-restart-on-a-lossy-network.md), [KA14](bugs/KA14-lost-hosts-leave-a-run-incomplete.md),
+  [T104](bugs/T104-long-pause-before-the-turn.md), [T402](bugs/T402-early-host-leaves-its-gap.md)
 
 ## Hangs and lost air time
 

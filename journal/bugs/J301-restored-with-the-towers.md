@@ -30,9 +30,6 @@ One more write of a host's `progress` for each segment, with no sync.
 
 `tests/cases`, case J301. `GapsTest.HostsWhoseReportsWereLostProveNoGapAndTowersStillDo`.
 
-## Still open, with no case
+## What is left
 
-- As of c1d3c1c7, by reading, and not reproduced: If every node is restored from a backup made on air, the run ends at that time. In 0.5.0's check,
-  later segments then read `off_air` or `down`, though they aired.
-- Fix (not tried): The data cannot return. But segments after every node's last record should be unreported, never given a cause. Check that 0.6.0
-  does so.
+[KA37](KA37-all-nodes-restored.md).

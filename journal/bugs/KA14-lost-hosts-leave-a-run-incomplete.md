@@ -36,3 +36,7 @@ If a tower or a collector is lost with the host, the doubt is as long as before:
 ## Test
 
 `tests/cases`, case KA14. `Losses.ByThemselvesLeaveInDoubtOnlyTheTurnsWhoseBatchesWereNotYetOverdue`. The judge now allows `gone` in the turns in which it allows `down`.
+
+## Still open, with no case
+
+If a tower or collector is lost too, the run can still be `incomplete`. This was not reproduced.

@@ -27,3 +27,7 @@ While a cut spreads, a host that has lost every relay and tower but still hears 
 ## Test
 
 `FaultSweep.ACutThatHealsLinkByLinkLeavesNoSureMiss`. The judge allows that doubt.
+
+## Still open, with no case
+
+While a cut spreads, a host that has lost its feed and still hears a collector counts as `feed`. This was not reproduced.

@@ -25,9 +25,6 @@ one commit is still dropped in silence. Peers or the spool send it again, if the
 `tests/cases`, case R13. `DamagedStore.*` flips bits all over a store, and demands that each is harmless, or noticed at the cost
 of one report at most. It also wipes whole pages, and breaks the log.
 
-## Still open, with no case
+## What is left
 
-- As of c1d3c1c7, by reading, and not reproduced: Damage in a log's last commit passes for a torn write. A synced report or plan is dropped in
-  silence, and only another node's copy can bring it back.
-- Fix (not tried): It can be told: write a small second commit, or a high-water mark in another block, after each acknowledgement. A shortfall is then
-  damage: salvage, say so, and catch up before answering.
+[KA38](KA38-damage-in-the-last-commit.md).

@@ -33,3 +33,7 @@ If over a tenth of the memory goes between a host's last batch and its death, or
 ## Test
 
 `tests/cases`, cases S461 and S461b.
+
+## Still open, with no case
+
+A host is still `gone` if over a tenth of its memory goes within the last second, or before its first batch. This was not reproduced.

@@ -23,3 +23,7 @@ Such a pause now excuses the segment even if the crowd had time to spare. What a
 ## Test
 
 `FaultSweep.OneFaultOfAHostLeavesNoDoubtAndExcusesOnlyWhatItOverlaps`. The judge's turn follows.
+
+## Still open, with no case
+
+A pause of under 1.5 s early in a long frame is still `in_doubt`. This was not reproduced.

@@ -15,6 +15,8 @@ OPEN = {
     "KA34",
     "KA35",
     "KA36",
+    "KA37",
+    "KA38",
     "KA5",
     "M106",
     "M119",
@@ -37,6 +39,7 @@ OPEN = {
     "V20",
     "V21",
     "V22",
+    "V3",
 }
 
 # Bugs that were found twice: the later ID, and the first.

@@ -63,6 +63,10 @@ def test_a_whole_directory_keeps_its_verdict_after_the_collectors_are_restored()
     )
 
 
+def newly_off_air():
+    return sum(row.cause == "off_air" for row in set(rows("copy")) - set(rows("match")))
+
+
 @fault_case("V22")
 def test_restored_towers_and_collectors_do_not_put_aired_segments_off_air():
     """Collectors and towers are backed up while the hosts are away, with one tower always on
@@ -93,9 +97,30 @@ def test_restored_towers_and_collectors_do_not_put_aired_segments_off_air():
     time.sleep(2)
     cluster.start().serving()
     fetched = cluster.fetch("copy", "--run", run_id("match"), "--wait=3")
-    off_air = sum(row.cause == "off_air" for row in set(rows("copy")) - set(rows("match")))
+    off_air = newly_off_air()
     conclude(
         off_air == 0,
         f"the run was {verdict['verdict']}; "
         f"the copy is {fetched.verdict} with {off_air} more rows off air",
     )
+
+
+@fault_case("KA37")
+def test_a_restore_of_all_nodes_puts_no_aired_segment_off_air():
+    """The backup is made on air, so what aired after it must be unreported.
+
+    With --control, they only restart.
+    """
+    cluster = small_cluster(2, FOUR_PHONES).start().serving()
+    run = cluster.run("match", "--segments=12").on_air()
+    run.at(2.5)
+    cluster.stop()
+    cluster.back_up(*cluster.names)
+    cluster.start()
+    run.result()
+    cluster.stop()
+    if not CONTROL:
+        cluster.restore(*cluster.names)
+    fetched = cluster.start().serving().fetch("copy", "--wait=3")
+    off_air = newly_off_air()
+    conclude(off_air == 0, f"the copy is {fetched.verdict} with {off_air} more rows off air")

@@ -1,0 +1,33 @@
+"""Starts that fail count towards a host's time to resume."""
+
+import fcntl
+import os
+
+from cases.harness.case import CONTROL, conclude
+from cases.harness.cluster import FORTY_PHONES, small_cluster
+from cases.harness.commands import faults, rows, summary
+from cases.marks import fault_case
+
+
+@fault_case("V3")
+def test_failed_starts_do_not_pass_for_a_quick_resumption():
+    """The scenario kills a host for 0.3 s. For 8 s more, each new process exits with status 4, here
+    because its directory is still locked. It did not resume within 2 segments, so that is not kept.
+
+    With --control, the directory is free.
+    """
+    cluster = small_cluster(2, FORTY_PHONES).start().serving()
+    run = cluster.run("run", "--segments=14", faults((2.5, "kill", "host-1", 0.3))).on_air()
+    if not CONTROL:
+        directory = os.open(cluster.data("host-1"), os.O_RDONLY)
+        fcntl.flock(directory, fcntl.LOCK_EX)
+        run.at(10.8)
+        os.close(directory)
+    verdict = run.result()
+    failures = cluster.log("host-1").count("exited with status 4")
+    down = sorted({row.segment for row in rows(run.out) if row.absent})
+    conclude(
+        verdict["verdict"] != "kept" or len(down) <= 5,
+        f"{summary(verdict)}; {failures} failed starts; absent from {down}; "
+        f"slowest_resume {verdict['slowest_resume']}",
+    )
