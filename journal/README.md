@@ -32,6 +32,8 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [Streams](streams.md) | Several cameras in one budget, phones that move, and events that the planner is told of |
 | [Scenario files](scenario-files.md) | How scenarios, traces and sizes are read |
 | [Confirmed deadlines](confirmed-deadlines.md) | Why a layer counts only once somebody has confirmed the host's clock |
+| [One check of readiness](one-readiness.md) | What `status`, the metric and a new run's trial go by |
+| [Fault records](fault-records.md) | How a verdict knows that a fault struck, and lasted |
 | [A slow leader](slow-leader.md) | Taking etcd's lead from a member that stalls |
 | [Checked tests](checked-tests.md) | Whether changes to tests lost strength, and what was restored |
 | [Columns of times](clocks-in-tables.md) | Telling an outage from a way of writing the time |

@@ -14,13 +14,14 @@ A fault was logged with its whole length as it struck.
 
 ## Fix
 
-The log counts a fault as unfinished until its time or the broadcast is over, with the supervisor's link unbroken. The headline gives that count.
+Supervisors store with the collectors that a fault struck, and that it lasted: see [supervisors' records](../fault-records.md).
 
-Such faults must remain liftable ([B6](B6-faults-keep-the-next-run-out.md)). Asking the supervisors afterwards would fail once they have restarted.
+The first fix had the operator watch its link to the supervisor. That warned of faults that did last, took a dead link for a live one
+([T303](T303-orders-taken-for-faults.md)), and told nothing of a run fetched without its `log.json`.
 
 ## Cost
 
-The warning also comes when the fault did last. A run that is fetched without its `log.json` is still taken to have had its faults.
+Up to two small reports for each fault.
 
 ## Test
 

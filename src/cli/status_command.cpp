@@ -25,6 +25,13 @@ const NodeState* sender_in(const Health& health) {
   return tower != nullptr && tower->status.run_on_air ? tower : nullptr;
 }
 
+std::string state_in_words(const NodeState& state, const NodeState* sender) {
+  if (!is_ready(state)) return trouble_of(state);
+  const bool is_hindered =
+      sender != nullptr && state.status.run == sender->status.run && !state.status.obstacle.empty();
+  return is_hindered ? "ready, but in this run: " + state.status.obstacle : "ready";
+}
+
 Json health_json(const Health& health) {
   Json run;
   if (const NodeState* tower = sender_in(health)) {
@@ -67,7 +74,7 @@ void print_health(const Health& health) {
     const Node node = state.node.latest();
     rows.push_back({node.name(),
                     node.address.empty() ? "-" : with_port(node.address, node.first_port),
-                    is_ready(state) ? "ready" : trouble_of(state)});
+                    state_in_words(state, sender_in(health))});
   }
   print_table(rows, rows.front().size());
 }

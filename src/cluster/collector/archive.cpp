@@ -101,8 +101,12 @@ void Archive::commit() {
   next_commit_ = now + kCommitPeriod;
   committing_ = true;
   const auto requests = std::make_shared<std::vector<Request>>(std::exchange(waiting_, {}));
+  std::size_t bytes = 0;
+  for (const Request& request : *requests) {
+    for (const Report& report : request.reports) bytes += report.bytes.size();
+  }
   on_disk([this, requests] { store_all(writable_store(), *requests); },
-          [this, requests](bool succeeded) {
+          [this, requests, bytes](bool succeeded) {
             for (Request& request : *requests) {
               for (const ReportKey& key : request.receipt.stored) {
                 held_.add(key);
@@ -110,11 +114,24 @@ void Archive::commit() {
               }
               request.done(std::move(request.receipt));
             }
-            if (succeeded) note_trouble({});
-            commit_failed_ = !succeeded;
-            committing_ = false;
-            commit();
+            end_commit(succeeded, bytes);
           });
+}
+
+void Archive::try_the_disk() {
+  if (!refused_bytes_ || committing_ || BootClock::now() < next_trial_) return;
+  committing_ = true;
+  const std::size_t bytes = *refused_bytes_;
+  on_disk([this, bytes] { writable_store().try_adding(bytes); },
+          [this, bytes](bool succeeded) { end_commit(succeeded, bytes); });
+}
+
+void Archive::end_commit(bool succeeded, std::size_t bytes) {
+  if (succeeded) note_trouble({});
+  refused_bytes_ = succeeded ? std::nullopt : std::optional(bytes);
+  next_trial_ = BootClock::now() + kRetry;
+  committing_ = false;
+  commit();
 }
 
 // A receipt lists nothing as stored before the commit has returned.
@@ -198,7 +215,7 @@ void Archive::tidy() {
         tidying_ = false;
         if (!succeeded) return tidy_later();
         if (*gone) unerased_.erase(*run);
-        if (!commit_failed_) note_trouble({});
+        if (!refused_bytes_) note_trouble({});
         if (!unerased_.empty()) tidy();
       });
 }

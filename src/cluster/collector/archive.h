@@ -37,6 +37,10 @@ class Archive {
   // Answers after the sync. Calls that come during one commit, or just after, share the next.
   void add(std::vector<Report> reports, std::function<void(Receipt)> done);
 
+  // Ends the trouble of a failed add() once the disk would take as much, even if nothing more
+  // comes. Call it again and again.
+  void try_the_disk();
+
   // For a report's own writer, whose disk will not take it. It lasts until add() stores it.
   void hold_in_memory(Report report);
 
@@ -62,6 +66,7 @@ class Archive {
   void open_store(std::optional<Inventory>& found, bool was_open);
   void open_for_writing();
   void commit();
+  void end_commit(bool succeeded, std::size_t bytes);
   // Erases a piece of what is left to erase, which may be nothing. That ends any trouble but a
   // write's.
   void tidy();
@@ -79,7 +84,8 @@ class Archive {
   bool open_ = false;
   bool committing_ = false;
   std::string trouble_;
-  bool commit_failed_ = false;
+  std::optional<std::size_t> refused_bytes_;  // Of the last commit, if it failed.
+  Instant next_trial_;
   std::set<RunId> unerased_;
   bool tidying_ = false;
   Subscription next_tidying_;

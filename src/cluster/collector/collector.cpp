@@ -85,7 +85,10 @@ class Collector final : public Role {
   }
 
   void accept_supervisor(std::unique_ptr<Link> link) {
-    if (context_.layout.find(link->peer()) == nullptr) return turn_away(*link);
+    // The operator supervises the nodes of a run on one machine.
+    if (link->peer() != kOperator && context_.layout.find(link->peer()) == nullptr) {
+      return turn_away(*link);
+    }
     supervisors_.push_back(take_from(kSupervisorWriter, std::move(link)));
   }
 
@@ -152,6 +155,7 @@ class Collector final : public Role {
         old != runs.end()) {
       archive_.erase(old->first);
     }
+    archive_.try_the_disk();
     disk_failing_.Set(archive_.trouble().empty() ? 0 : 1);
     if (!caught_up_ && archive_.is_open() && has_all_within_reach()) {
       spdlog::info("caught up with the collectors within reach");

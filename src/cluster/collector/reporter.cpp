@@ -133,6 +133,11 @@ void Reporter::mark_slow_resume(std::uint32_t segments) {
   submit(Incarnation{.run = run_, .host = writer_, .mark = mark});
 }
 
+void Reporter::mark_run_ended(RunId run, std::uint32_t before) {
+  const Incarnation::Mark mark{.ended_before = before};
+  submit(Incarnation{.run = run, .host = writer_, .mark = mark});
+}
+
 void Reporter::mark_last_roll(const Roll& roll) {
   const Incarnation::Mark mark{.of = incarnation_, .last_roll = roll};
   submit(Incarnation{.run = run_, .host = writer_, .mark = mark});

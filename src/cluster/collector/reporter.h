@@ -64,6 +64,7 @@ class Reporter {
   void say_goodbye();
   void mark_frozen(Range segments);
   void mark_last_roll(const Roll& roll);
+  void mark_run_ended(RunId run, std::uint32_t before);
   void mark_slow_resume(std::uint32_t segments);
   // See Incarnation::Mark. The run may be an earlier one.
   void mark_reading(RunId run, ClockReading reading);

@@ -26,6 +26,9 @@ class TimeLinks {
   // The operator, the other tower or a member is in this node's run, on a link made since then.
   bool is_run_shared(Instant since) const;
 
+  // Of the last run whose time this tower knew, in this process or an earlier one.
+  const std::optional<SavedClock>& last_clock() const { return on_disk_; }
+
  private:
   void accept(std::unique_ptr<Link> link);
   void tend_disk(Instant now);

@@ -75,12 +75,14 @@ class Host final : public Role {
     std::string obstacle = run_ ? run_->obstacle() : set_up_failure_;
     if (obstacle.empty()) obstacle = reporter_.trouble();
     const bool ready = obstacle.empty() && feed_.ready() && (!run_ || run_->is_ready());
+    const bool is_deaf = !feed_.is_supplied() && reporter_.trouble().empty();
     return {.run = run_id_,
             .ready = ready,
             .obstacle = with_limit(obstacle),
             .standstills = standstills_,
             .most_receivers = run_ ? run_->most_to_restart() : 0,
-            .trouble = trouble()};
+            .trouble = is_deaf ? "it has no way to a tower" : reporter_.trouble(),
+            .is_deaf = is_deaf};
   }
 
   void leave() override {
@@ -100,12 +102,6 @@ class Host final : public Role {
     looks_.reset();
     if (run_ && run_->has_begun()) reporter_.say_goodbye();
     run_.reset();
-  }
-
-  std::string trouble() const {
-    if (!feed_.is_supplied()) return "it has no way to a tower";
-    const std::string on_air = run_ && run_->has_begun() ? run_->obstacle() : "";
-    return on_air.empty() ? reporter_.trouble() : with_limit(on_air);
   }
 
   void set_up(const RunSettings& settings) {

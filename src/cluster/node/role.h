@@ -67,11 +67,13 @@ struct RoleStatus {
   std::vector<Standstill> standstills;
   // A host's: how many receivers it could restart in the promised time. 0 if it does not know.
   std::uint32_t most_receivers = 0;
-  // A tower's: its run may be on air, and the store has answered it lately.
+  // A tower's: its run may be on air.
   bool on_air = false;
-  bool hears_store = false;
-  // Why the node could serve no run now, whichever that were. Empty if it could.
+  // Why the node could serve no run now, whichever that were. Empty if it could. `status`, the
+  // metric and a new run all go by this.
   std::string trouble;
+  // Its only trouble is that it does not hear a tower, if it is a host, or else enough members.
+  bool is_deaf = false;
   // A tower's, once it knows that its run is on air.
   std::optional<RunOnAir> run_on_air;
   // A tower's: its run is blank, so the one before was stopped.

@@ -10,6 +10,7 @@
 #include "cluster/feed/protocol/known_run.h"
 #include "cluster/feed/time_links.h"
 #include "cluster/feed/timing.h"
+#include "cluster/tower/ledger_watch.h"
 #include "cluster/tower/plans/plan_supply.h"
 #include "cluster/tower/run_watcher.h"
 #include "cluster/tower/transmitter.h"
@@ -36,7 +37,8 @@ class Tower : public Role {
                       .sent = std::bind_front(&Tower::note_sent, this)}),
         reporter_(context),
         rolls_(context.network, context.layout, std::bind_front(&Tower::note_roll, this)),
-        watcher_(context, run_, time_links_) {
+        watcher_(context, run_, time_links_),
+        ledgers_(context) {
     server_.set_supply(Supply::kDirect);
     plans_.restore();
     restored_ = run_.id();
@@ -54,11 +56,14 @@ class Tower : public Role {
                       .serial = run_.in_doubt() ? 0 : run_.serial(),
                       .highest_serial = highest_serial_,
                       .on_air = run_.under_way(now) || is_finding_the_time(now),
-                      .hears_store = now - watcher_.heard_at() < kLinkTimeout,
                       .run_on_air = run_on_air(now),
                       .stopped = run_.fixed() && run_.fixed()->settings.blank};
-    if (status.run_on_air) status.trouble = status.obstacle;
-    if (!status.hears_store) status.trouble = "it does not hear the store";
+    if (now - watcher_.heard_at() >= kLinkTimeout) {
+      status.trouble = "it does not hear the store";
+    } else if (!ledgers_.reaches_a_majority()) {
+      status.trouble = "it does not hear two members of the store";
+    }
+    status.is_deaf = !status.trouble.empty();
     return status;
   }
 
@@ -74,7 +79,18 @@ class Tower : public Role {
     return run_.fixed() && !run_.clock() && restored_ == run_.id() && now - started_ < kLead;
   }
 
+  // A host that is away seals segments of it until it hears of the next.
+  void record_end_of(const RunSettings& left) {
+    const std::optional<SavedClock>& saved = time_links_.last_clock();
+    if (!saved || saved->run != left.id) return;
+    const Duration now = saved->clock.at_most(BootClock::now());
+    const std::int64_t begun =
+        now < Duration::zero() ? 0 : now / left.scenario.times().frame_length() + 1;
+    if (begun < left.scenario.segments) reporter_.mark_run_ended(left.id, begun);
+  }
+
   void begin_run() {
+    if (const auto left = std::exchange(current_, run_.fixed())) record_end_of(left->settings);
     highest_serial_ = std::max(highest_serial_, run_.serial());
     server_.begin_run();
     plans_.begin_run();
@@ -144,6 +160,7 @@ class Tower : public Role {
   const Instant started_ = BootClock::now();
   RunId restored_ = 0;  // The run that its disk had.
   std::uint64_t highest_serial_ = 0;
+  std::shared_ptr<const FixedRun> current_;  // As of the last begin_run().
   KnownRun run_;
   FeedServer server_;
   TimeLinks time_links_;
@@ -153,6 +170,7 @@ class Tower : public Role {
   Reporter reporter_;
   RollLinks rolls_;
   RunWatcher watcher_;
+  LedgerWatch ledgers_;
   Subscription timer_;
 };
 

@@ -104,6 +104,23 @@ void write_file(const Path& path, std::string_view content, Readers readers) {
   sync_directory(directory_of(path));
 }
 
+// A name that comes and goes would trip up whoever copies the directory.
+static Descriptor nameless_file(const Path& directory) {
+  Descriptor file(open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
+  if (file || errno != EOPNOTSUPP) return file;
+  std::string name = directory / "trial-XXXXXX";
+  Descriptor named(mkostemp(name.data(), O_CLOEXEC));
+  if (named) unlink(name.c_str());
+  return named;
+}
+
+void try_disk(const Path& directory, std::string_view content) {
+  const Descriptor file = nameless_file(directory);
+  if (file && write_all(file, content) && fsync(file.get()) == 0) return;
+  if (errno == ENOSPC) throw full_disk(directory);
+  throw_errno("cannot write in " + directory.string());
+}
+
 void make_directory(const Path& path) {
   std::error_code error;
   if (std::filesystem::is_directory(path, error)) return;

@@ -57,6 +57,9 @@ MachineFailure full_disk(const Path& path);
 // Throws that if the disk has next to no room left. Many failures have no other sign of it.
 void refuse_full_disk(const Path& path);
 
+// Writes and syncs a new file, and leaves nothing of it. Throws MachineFailure.
+void try_disk(const Path& directory, std::string_view content);
+
 // Whether this process may create files there.
 bool is_writable(const Path& directory);
 

@@ -12,6 +12,7 @@ namespace layercast::inline results {
 Rulings::Rulings(const RunSettings& settings, const Holdings& holdings,
                  const SegmentClaims& records, const Consult& consult)
     : settings_(settings),
+      supervisors_(records.incarnations),
       formats_(records.formats),
       absences_(settings, holdings, records.incarnations, records.readings) {
   if (!formats_.empty() && *formats_.begin() >= kFormatOf06) {
@@ -19,9 +20,8 @@ Rulings::Rulings(const RunSettings& settings, const Holdings& holdings,
                   [&](std::uint32_t segment) { return consult(segment).towers.sightings; });
   }
   for (const Incarnation& record : records.incarnations) {
-    if (record.mark && !record.mark->fault_lifted_at.empty()) {
-      faults_lifted_at_.insert(record.mark->fault_lifted_at);
-    }
+    if (record.host < kFirstTowerWriter || !record.mark || !record.mark->ended_before) continue;
+    ended_before_ = std::min(ended_before_, *record.mark->ended_before);
   }
   RangeSet reported;
   for (const auto& [writer, held] : holdings) {
@@ -33,6 +33,10 @@ Rulings::Rulings(const RunSettings& settings, const Holdings& holdings,
 
 SegmentOutcomes Rulings::on(std::uint32_t segment, SegmentClaims claims,
                             const Consult& consult) const {
+  // The other tower may have gone on.
+  if (segment >= ended_before_ && claims.towers.maybe_sent.empty()) {
+    return {.segment = segment, .hosts = std::vector<HostOutcomes>(settings_.hosts)};
+  }
   std::set<int> earlier = claims.formats.empty() ? formats_ : claims.formats;
   const int format = earlier.empty() ? kReportFormat : *earlier.begin();
   earlier.erase(earlier.lower_bound(kOldestFormatOfTodaysRule), earlier.end());

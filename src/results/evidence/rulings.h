@@ -12,6 +12,7 @@
 
 #include "results/evidence/absences.h"
 #include "results/evidence/lost_hosts.h"
+#include "results/evidence/supervisors_word.h"
 #include "results/outcomes/merge.h"
 
 namespace layercast::inline results {
@@ -51,18 +52,19 @@ class Rulings {
   std::uint32_t segments_reported() const { return segments_reported_; }
   // The same for a batch or a tower's record.
   std::uint32_t segments_recorded() const { return absences_.segments_recorded(); }
-  // See Incarnation::Mark::fault_lifted_at.
-  const std::set<std::string>& faults_lifted_at() const { return faults_lifted_at_; }
+  const SupervisorsWord& supervisors() const { return supervisors_; }
 
  private:
   void add_lost_hosts(const Sightings& seen, WhileDown while_down, SegmentOutcomes& outcomes) const;
 
   const RunSettings& settings_;
+  SupervisorsWord supervisors_;
   std::set<int> formats_;  // Of the records.
   Absences absences_;
   std::optional<LostHosts> lost_;
   std::uint32_t segments_reported_ = 0;
-  std::set<std::string> faults_lifted_at_;
+  // The earliest Incarnation::Mark::ended_before.
+  std::uint32_t ended_before_ = settings_.scenario.segments;
 };
 
 }  // namespace layercast::inline results

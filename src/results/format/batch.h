@@ -13,6 +13,7 @@
 #include "core/coding/plan.h"
 #include "core/phone/outcome.h"
 #include "os/clock_reading.h"
+#include "results/format/fault_record.h"
 #include "results/format/histogram.h"
 #include "results/format/versions.h"
 #include "results/format/witness_evidence.h"
@@ -24,7 +25,7 @@ using IncarnationId = std::uint64_t;
 // Stands for the first tower where a report names its host.
 inline constexpr std::uint32_t kFirstTowerWriter = 0xffff0000;
 inline constexpr std::uint32_t kTowerWriters = 2;
-// Stands there for the supervisor of any node, when that tells of a lifted fault.
+// Stands there for the supervisor of any node, when that tells of a fault.
 inline constexpr std::uint32_t kSupervisorWriter = kFirstTowerWriter - 1;
 
 // A restarted host or receiver must decode again within this many segments.
@@ -130,6 +131,9 @@ struct Incarnation {
     std::optional<Roll> last_roll;
     // A supervisor's: the node whose fault another command had lifted while the run was on air.
     std::string fault_lifted_at;
+    std::optional<FaultRecord> fault;
+    // A tower's: the run was stopped or replaced before this segment's air time.
+    std::optional<std::uint32_t> ended_before;
 
     bool operator==(const Mark&) const = default;
   };

@@ -239,6 +239,11 @@ Incarnation unseal_incarnation(const Report& report) {
     if (mark.has_end()) incarnation.mark->end = unpack(mark.end());
     if (mark.has_last_roll()) incarnation.mark->last_roll = unpack(mark.last_roll());
     incarnation.mark->fault_lifted_at = unpack_node_name(mark.fault_lifted_at());
+    if (mark.has_ended_before()) incarnation.mark->ended_before = mark.ended_before();
+    if (mark.has_fault()) {
+      const auto& fault = mark.fault();
+      incarnation.mark->fault = {unpack_time(fault.at_ns()), fault.index(), fault.has_lasted()};
+    }
     if (mark.has_read_at()) {
       incarnation.mark->reading = {Instant(unpack_time(mark.read_at().ns())),
                                    unpack_time(mark.at_most_ns()), unpack_time(mark.alone_for_ns()),
@@ -341,6 +346,13 @@ Report seal(const Incarnation& incarnation) {
     if (mark->end) pack(*mark->end, *sealed.mutable_mark()->mutable_end());
     if (mark->last_roll) pack(*mark->last_roll, *sealed.mutable_mark()->mutable_last_roll());
     sealed.mutable_mark()->set_fault_lifted_at(mark->fault_lifted_at);
+    if (mark->ended_before) sealed.mutable_mark()->set_ended_before(*mark->ended_before);
+    if (const auto& fault = mark->fault) {
+      auto& stored = *sealed.mutable_mark()->mutable_fault();
+      stored.set_at_ns(fault->at.count());
+      stored.set_index(fault->index);
+      stored.set_has_lasted(fault->has_lasted);
+    }
     if (mark->reading) {
       pack(mark->boot, mark->reading->at, *sealed.mutable_mark()->mutable_read_at());
       sealed.mutable_mark()->set_at_most_ns(mark->reading->at_most.count());

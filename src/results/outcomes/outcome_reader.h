@@ -39,7 +39,7 @@ class OutcomeReader {
   std::uint32_t segments_reported() const { return rulings_->segments_reported(); }
   // The same for a batch or a tower's record.
   std::uint32_t segments_aired() const { return rulings_->segments_recorded(); }
-  const std::set<std::string>& faults_lifted_at() const { return rulings_->faults_lifted_at(); }
+  const SupervisorsWord& supervisors() const { return rulings_->supervisors(); }
   const Damage& damage() const { return damage_; }
 
  private:

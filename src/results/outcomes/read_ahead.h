@@ -22,9 +22,7 @@ class ReadAhead {
   // Keeps a reference to the directory. Throws as OutcomeReader does.
   ReadAhead(const RunDirectory& run, Extent extent);
 
-  const std::set<std::string>& faults_lifted_at() const {
-    return readers_.front().faults_lifted_at();
-  }
+  const SupervisorsWord& supervisors() const { return readers_.front().supervisors(); }
   std::uint32_t segments() const { return segments_; }
   std::uint32_t segments_aired() const { return readers_.front().segments_aired(); }
   // Call it once for each of them.

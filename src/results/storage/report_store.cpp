@@ -246,6 +246,15 @@ std::vector<Stored> ReportStore::add(std::span<const Report> reports) {
   });
 }
 
+void ReportStore::try_adding(std::size_t bytes) {
+  database_->write([&] {
+    // No run has the number 0.
+    database_->query("INSERT INTO reports VALUES (0, 0, 0, zeroblob(?))", bytes).exec();
+    database_->reserve_room();
+    database_->query("DELETE FROM reports WHERE run = 0").exec();
+  });
+}
+
 std::optional<Report> ReportStore::find(const ReportKey& key) const {
   return database_->read([&] { return look_up(*database_, key); });
 }

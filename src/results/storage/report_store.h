@@ -44,6 +44,8 @@ class ReportStore {
 
   // Stores all or none, and returns only after the sync.
   std::vector<Stored> add(std::span<const Report> reports);
+  // Fails as `add` would for reports of this size, and stores nothing.
+  void try_adding(std::size_t bytes);
 
   std::optional<Report> find(const ReportKey& key) const;
   // kFirstReading stands for all numbered readings, and kIncarnationRecord for all other records.

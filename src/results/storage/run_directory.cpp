@@ -254,6 +254,10 @@ void RunDirectory::write_log(const RunLog& log) {
       {"events", log.events}, {"node_restarts", log.node_restarts}, {"kernel", log.kernel}};
   if (log.cpu_seconds) content["cpu_seconds"] = *log.cpu_seconds;
   if (log.unfinished_faults > 0) content["unfinished_faults"] = log.unfinished_faults;
+  for (const auto& [index, fault] : log.faults) {
+    content["faults"].push_back(
+        {{"index", index}, {"at_ns", fault.at.count()}, {"has_lasted", fault.has_lasted}});
+  }
   write_json(kLogFile, std::move(content));
 }
 
@@ -264,6 +268,11 @@ RunLog RunDirectory::log() const {
                .kernel = content.at("kernel"),
                .unfinished_faults = content.value("unfinished_faults", 0U)};
     if (content.contains("cpu_seconds")) log.cpu_seconds = content["cpu_seconds"].get<double>();
+    for (const Json& fault : content.value("faults", Json::array())) {
+      const FaultRecord record{Duration(fault.at("at_ns").get<std::int64_t>()), fault.at("index"),
+                               fault.at("has_lasted")};
+      log.faults[record.index] = record;
+    }
     return log;
   });
 }

@@ -14,35 +14,9 @@
 #include "core/coding/plan.h"
 #include "core/scenario/run_settings.h"
 #include "results/storage/report_store.h"
+#include "results/storage/run_log.h"
 
 namespace layercast::inline results {
-
-// Something that befell a node.
-struct NodeEvent {
-  double at_s = 0;  // In run time.
-  std::string node;
-  std::string what;  // "kill", "restart", "pause" or "cut" from the scenario; or "died",
-                     // "unreachable" or "pause", as seen.
-  double for_s = 0;
-
-  bool operator==(const NodeEvent&) const = default;
-};
-
-void to_json(nlohmann::ordered_json& json, const NodeEvent& event);
-void from_json(const nlohmann::ordered_json& json, NodeEvent& event);
-
-// What only the command that drove the run knows.
-struct RunLog {
-  std::vector<NodeEvent> events;
-  std::uint32_t node_restarts = 0;
-  // Of every process. Absent while the run lasts, when the batches' own figures stand in.
-  std::optional<double> cpu_seconds;
-  std::string kernel;
-  // Those that struck, and that it has not seen last their time, or to the end of the broadcast.
-  std::uint32_t unfinished_faults = 0;
-
-  bool operator==(const RunLog&) const = default;
-};
 
 class PlanStore;
 

@@ -34,7 +34,7 @@ std::size_t faults_not_logged(const Scenario& scenario, const RunLog& log) {
 
 std::size_t untried_faults(const RunSettings& settings, const Verdict& verdict) {
   const Scenario& scenario = settings.scenario;
-  if (verdict.knows_restarts) return faults_not_logged(scenario, verdict.log);
+  if (verdict.knows_faults) return faults_not_logged(scenario, verdict.log);
   // Without a log, only their times tell.
   const double end_s = to_seconds(scenario.deadline_of(scenario.segments - 1));
   return std::ranges::count_if(scenario.faults,
@@ -76,12 +76,12 @@ void add_untried(const RunSettings& settings, Verdict& verdict) {
   }
 
   const std::size_t unfinished =
-      verdict.knows_restarts ? verdict.log.unfinished_faults : scenario.faults.size() - faults;
+      verdict.knows_faults ? verdict.log.unfinished_faults : scenario.faults.size() - faults;
   tell_of(unfinished, unfinished_events(scenario, verdict), "not seen through", verdict);
   if (unfinished > 0) {
     verdict.notes.emplace_back(
-        verdict.knows_restarts
-            ? "A fault may end early once `run` has lost touch with its node."
+        verdict.knows_faults
+            ? "A fault is seen through once its node's supervisor says that it has lasted."
             : "Only the log in the directory of `run` says whether the faults struck.");
   }
 }

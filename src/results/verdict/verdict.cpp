@@ -144,6 +144,11 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   }
   verdict.knows_restarts = settings.simulated || (run.has_log() && verdict.log_damage.empty());
   ReadAhead reader(run, extent);
+  const SupervisorsWord& supervisors = reader.supervisors();
+  for (const FaultRecord& record : supervisors.faults) {
+    verdict.log.add(settings.scenario.faults, record);
+  }
+  verdict.knows_faults = verdict.knows_restarts || supervisors.tells_of_every_fault;
   Evidence evidence(run, verdict);
   const ModeMix mix = mix_of(run, reader.segments());
   Bands bands(settings, mix);
@@ -171,7 +176,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   verdict.fault_costs = faults.costs();
   verdict.unexplained = faults.unexplained();
   verdict.damage = reader.damage();
-  verdict.faults_lifted_at = reader.faults_lifted_at();
+  verdict.faults_lifted_at = supervisors.lifted_at;
   verdict.lacks_plans &= extent == Extent::kWholeRun;
   rule(settings, verdict);
   add_omissions(settings, verdict);

@@ -73,6 +73,8 @@ struct Verdict {
   std::string log_damage;
   // Those of the nodes, which only a log tells.
   bool knows_restarts = false;
+  // From that log, or from the supervisors.
+  bool knows_faults = false;
   // For each event of the log. Nothing if it cost nothing.
   std::vector<std::optional<FaultCost>> fault_costs;
   // The harm in a rehearsal that no fault accounts for.

@@ -9,7 +9,7 @@ import sqlite3
 import subprocess
 import time
 
-from cases.harness.case import DATA, PROGRAM, TMP, need, wait_for
+from cases.harness.case import DATA, PROGRAM, TMP, enter_namespaces, need, wait_for
 from cases.harness.commands import call
 from cases.harness.processes import family, kill, send, start
 from cases.harness.runs import Command, Run
@@ -197,6 +197,37 @@ def far_machine(rate):
         {inside} ip link set far up"""
     subprocess.run(["sh", "-ec", steps], check=True)
     return inside.split()
+
+
+def cluster_with_far(names, hosts, scenario):
+    """It runs, with those nodes on a machine of their own. Also returns a function of some other
+    nodes, for a context in which that machine cannot reach them.
+    """
+    enter_namespaces()
+    far = far_machine("1gbit")
+    cluster = Cluster(
+        hosts,
+        scenario,
+        place=lambda name: "198.18.0.2" if name in names else "198.18.0.1",
+        prefix=lambda name: far if name in names else (),
+    )
+
+    def parted_from(others):
+        firsts = (cluster.places[name].port for name in others)
+        ports = ", ".join(f"{port}-{port + 4}" for port in firsts)
+        return dropping(f"th dport {{ {ports} }}")
+
+    return cluster.start(), parted_from
+
+
+@contextlib.contextmanager
+def dropping(match=""):
+    """The packets from `far_machine` that match, in the words of nft."""
+    rule = f"ip saddr 198.18.0.2 {match} drop;"
+    table = f"table ip cut {{ chain in {{ type filter hook input priority 0; {rule} }}; }}"
+    subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
+    yield
+    subprocess.run(["nft", "delete", "table", "ip", "cut"], check=True)
 
 
 def behind_link(hosts, rate, back_end="198.18.0.1"):

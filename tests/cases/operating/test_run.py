@@ -479,16 +479,3 @@ def test_the_next_run_lifts_faults_that_keep_the_store_and_the_collectors_down()
     abandon_while_paused(cluster, [*STORES[:2], *COLLECTORS], "--segments=600")
     second = cluster.run("second", "--segments=1", "--wait=30")
     conclude(second.goes_on_air(), f"the next run: {second.said}")
-
-
-@fault_case("M521")
-def test_a_fault_that_outlives_its_operator_is_not_vouched_for():
-    """The operator dies after one fault, and during another, which any run could then lift."""
-    cluster = Cluster(2, FOUR_PHONES).start().serving()
-    pauses = faults((0.2, "pause", "store-3", 0.2), (1, "pause", "tower-2", 600))
-    run = cluster.run("run", "--segments=5", pauses).on_air()
-    run.at(2.5)
-    run.kill()
-    run.at(7)
-    headline = cluster.fetch("run").json.get("headline", "")
-    conclude(headline.endswith("1 fault was not seen through"), f"the headline: {headline}")

@@ -83,6 +83,27 @@ TEST_F(Collectors, AnErasureThatAFullDiskRefusedIsDoneLaterAndEndsTheTrouble) {
   EXPECT_EQ(on_disk(file), 0);
 }
 
+TEST_F(Collectors, ATrialEndsTheTroubleOfAFullDiskThoughNoReportComes) {
+  const Path file = cluster.root / "archive.db";
+  Archive archive(
+      cluster.loop, file, [] {}, Archive::RoomToErase::kKept);
+  ASSERT_TRUE(eventually([&] { return archive.is_open(); }));
+  const Subscription trials =
+      cluster.loop.every(std::chrono::milliseconds(10), [&] { archive.try_the_disk(); });
+  const auto is_well = [&] { return archive.trouble().empty(); };
+  bool was_well_while_full = false;
+  {
+    const FullDisk full;
+    archive.add({report_of(0, 0)}, [](const Receipt& /*receipt*/) {});
+    ASSERT_TRUE(eventually([&] { return !is_well(); }));
+    was_well_while_full = cluster.loop.run_until(is_well, std::chrono::milliseconds(700));
+  }
+  EXPECT_FALSE(was_well_while_full);
+  EXPECT_TRUE(eventually(is_well));
+  EXPECT_EQ(on_disk(file), 0);
+  EXPECT_NO_THROW(ReportStore(file, ReportStore::Access::kReadOnly).verify());
+}
+
 TEST_F(Collectors, ReportsWaitOutAFullSpool) {
   start_all();
   RunningReporter host(cluster, "host-1");

@@ -34,7 +34,7 @@ constexpr Duration kWaitInVain = 15s;
 // this process has stood still, and goes on while what they held by then is arriving.
 class Patience {
  public:
-  Patience(Mirror& mirror, Instant end) : mirror_(mirror), end_(end) {}
+  Patience(Mirror& mirror, const Instant& end) : mirror_(mirror), end_(end) {}
 
   // To be asked several times a second.
   bool has_run_out() {
@@ -52,7 +52,7 @@ class Patience {
 
  private:
   Mirror& mirror_;
-  const Instant end_;
+  const Instant& end_;
   Instant asked_at_ = BootClock::now();
   Instant listening_since_ = asked_at_;
   bool overtime_ = false;
@@ -215,17 +215,17 @@ void Collection::copy_page(std::uint64_t first_segment) {
 Copy Collection::finish(Instant due, Duration limit, const StopRequest& stop,
                         const Progress& progress, const AllWell& all_well) {
   run_.refuse_if_gone();
-  const Instant end = due + limit;
-  Copy copy = await_reports(due, end, stop, progress, all_well);
+  end_ = due + limit;
+  Copy copy = await_reports(due, stop, progress, all_well);
   if (!mirror_.trouble().empty()) throw MachineFailure(mirror_.trouble());
-  await_plans(end, stop);
+  await_plans(stop);
   if (!copying_ && !plans_damaged_ && mirror_.is_open()) settle_rivals();
   copy.plans = run_.settings().scenario.segments - uncopied_.count();
   return stop.made() ? Copy() : copy;
 }
 
-Copy Collection::await_reports(Instant due, Instant end, const StopRequest& stop,
-                               const Progress& progress, const AllWell& all_well) {
+Copy Collection::await_reports(Instant due, const StopRequest& stop, const Progress& progress,
+                               const AllWell& all_well) {
   constexpr std::string_view kTask = "Hosts that have reported";
   const std::uint32_t hosts = run_.settings().hosts;
   Instant last_hope = due;
@@ -233,7 +233,7 @@ Copy Collection::await_reports(Instant due, Instant end, const StopRequest& stop
   std::optional<ReportStore> reports;
   std::map<std::uint32_t, RangeSet> owed;
   Copy copy;
-  Patience patience(mirror_, end);
+  Patience patience(mirror_, end_);
   Instant next_inquiry = due + kWaitForTheLost;
   // A look reads all the hosts' records, and meanwhile no report arrives.
   DutyCycle looks;
@@ -294,7 +294,7 @@ bool Collection::has_last_records_of_towers() const {
 
 // Some plans may never come, so one fresh round that the store answers is enough. A local run's
 // store ends with it, so that round is made after a stop too.
-void Collection::await_plans(Instant end, const StopRequest& stop) {
+void Collection::await_plans(const StopRequest& stop) {
   Instant cut_off = Instant::max();
   const auto settle = [&] {
     while (copying_ && BootClock::now() < cut_off) {
@@ -307,7 +307,8 @@ void Collection::await_plans(Instant end, const StopRequest& stop) {
   for (bool again = settle(); again;) {
     const std::uint64_t lacking = uncopied_.count();
     copy_plans();
-    again = settle() && !store_answered_ && (BootClock::now() < end || uncopied_.count() < lacking);
+    again =
+        settle() && !store_answered_ && (BootClock::now() < end_ || uncopied_.count() < lacking);
   }
   store_.cancel();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <vector>
 
@@ -41,16 +42,18 @@ class Collection {
   // if the directory cannot take them. After a stop it only copies plans, and briefly.
   Copy finish(Instant due, Duration limit, const StopRequest& stop, const Progress& progress,
               const AllWell& all_well = cannot_tell);
+  // Shortens the wait of a finish() that is under way.
+  void wait_at_most(Duration more) { end_ = std::min(end_, BootClock::now() + more); }
 
  private:
   // Starts a round over all that is lacking, unless one is under way.
   void copy_plans();
   void verify_plans();
   void copy_page(std::uint64_t first_segment);
-  Copy await_reports(Instant due, Instant end, const StopRequest& stop, const Progress& progress,
+  Copy await_reports(Instant due, const StopRequest& stop, const Progress& progress,
                      const AllWell& all_well);
   bool has_last_records_of_towers() const;
-  void await_plans(Instant end, const StopRequest& stop);
+  void await_plans(const StopRequest& stop);
   // Of the plans that the store left undecided, it keeps those that hosts heard.
   void settle_rivals();
 
@@ -63,6 +66,7 @@ class Collection {
   RangeSet uncopied_;           // The segments whose plans the directory lacks.
   bool copying_ = false;
   bool store_answered_ = false;  // All through the last round.
+  Instant end_;                  // Of the wait.
   Worker worker_;
   Subscription beat_;
 };

@@ -20,12 +20,20 @@ constexpr double kSameInstantS = 1e-6;
 
 std::string_view name_of(FaultKind kind) { return kFaultNames.at(static_cast<std::size_t>(kind)); }
 
-void EventLog::struck(const Fault& fault, Duration now) {
-  log_.events.push_back(
-      {to_seconds(now), fault.node, std::string(name_of(fault.kind)), fault.for_s});
-  ++log_.unfinished_faults;
-  Duration& until = struck_until_[fault.node];
-  until = std::max(until, now + from_seconds(fault.for_s) + kEcho);
+void EventLog::ordered(const Fault& fault, Duration now) {
+  explain(fault.node, now + std::min(from_seconds(fault.for_s), kLinkTimeout));
+}
+
+bool EventLog::recorded(std::span<const Fault> faults, const FaultRecord& record) {
+  if (!log_.add(faults, record)) return false;
+  const Fault& fault = faults[record.index];
+  explain(fault.node, record.at + from_seconds(fault.for_s));
+  return true;
+}
+
+void EventLog::explain(const std::string& node, Duration end) {
+  Duration& until = struck_until_[node];
+  until = std::max(until, end + kEcho);
 }
 
 bool EventLog::explained(const std::string& node, Duration now) const {

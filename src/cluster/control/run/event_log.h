@@ -13,8 +13,10 @@ namespace layercast::inline control {
 // Turns what the operator does and sees during a run into the run's log. Times are run time.
 class EventLog {
  public:
-  void struck(const Fault& fault, Duration now);
-  void saw_a_fault_through() { --log_.unfinished_faults; }
+  // Its node may fall silent before its supervisor answers.
+  void ordered(const Fault& fault, Duration now);
+  // As RunLog::add.
+  bool recorded(std::span<const Fault> faults, const FaultRecord& record);
   void changed(const NodeState& before, const NodeState& after, Duration now);
   // Logs as pauses those that are new, unless an event of the node covers them. Returns whether the
   // log has changed.
@@ -28,6 +30,7 @@ class EventLog {
  private:
   // A scenario's fault explains a silence that begins soon after it.
   bool explained(const std::string& node, Duration now) const;
+  void explain(const std::string& node, Duration end);
   void note_time(Duration now);
   void open_event(const std::string& node, Duration since);
 

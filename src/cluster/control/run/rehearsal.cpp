@@ -8,12 +8,14 @@
 #include "cluster/collector/roll_call.h"
 #include "cluster/control/run/air_watch.h"
 #include "cluster/control/run/collection.h"
+#include "cluster/control/run/drill.h"
 #include "cluster/control/run/event_log.h"
 #include "cluster/control/run/kept_runs.h"
 #include "cluster/control/run/state_writer.h"
 #include "cluster/control/run/waiting.h"
 #include "cluster/control/status/readiness.h"
 #include "cluster/control/stop_request.h"
+#include "cluster/control/supervisor/fault_recorder.h"
 #include "cluster/control/supervisor/local_nodes.h"
 #include "cluster/control/supervisor/supervisor.h"
 #include "cluster/feed/clock/timekeeper.h"
@@ -51,9 +53,6 @@ Layout taking_part(Layout layout, const RunSettings& settings) {
 
 class Rehearsal {
  public:
-  // Whether the fault struck.
-  using Strike = std::function<bool(const Fault& fault)>;
-
   // The nodes of a run on this machine have no supervisors.
   Rehearsal(RunDirectory& run, const ClusterDirectory& cluster, const RehearsalOptions& options,
             bool supervised)
@@ -70,9 +69,11 @@ class Rehearsal {
                  [this](const NodeState& before, const NodeState& after) { saw(before, after); }) {}
 
   Loop& loop() { return loop_; }
+  Network& network() { return network_; }
+  SupervisorLinks& supervisors() { return *supervisors_; }
 
-  bool strike_through_supervisor(const Fault& fault) {
-    return supervisors_->strike(fault, run_.settings().id, due(), latest_end());
+  void hear(const std::string& node, const FaultRecord& record) {
+    if (drill_ && drill_->hear(node, record) && writer_) writer_->save_soon();
   }
 
   // Makes this the run of a cluster that may have another on air, and waits for the nodes. The
@@ -163,11 +164,12 @@ class Rehearsal {
   // Once the broadcast is over.
   const Copy& copy() const { return copy_; }
 
-  RunLog broadcast(Duration countdown, const Strike& strike, const Collection::AllWell& all_well) {
+  RunLog broadcast(Duration countdown, const Drill::Send& send,
+                   const Collection::AllWell& all_well) {
     start_ = BootClock::now() + countdown + times_.head_start();
     timekeeper_.start_at(*start_);
     Collection collection(loop_, network_, cluster_, run_);
-    const std::vector<Subscription> faults = schedule_faults(strike);
+    drill_.emplace(loop_, run_.settings(), options_, events_, *start_, send);
 
     run_to(0s);
     refuse_if_replaced();
@@ -177,6 +179,7 @@ class Rehearsal {
     AirWatch air(run_.settings());
     events_.awake(run_time());
     const Subscription looks = loop_.every(kBeat, [&] {
+      if (stopped_) collection.wait_at_most(kWaitWhenReplaced);
       if (events_.awake(run_time()) && writer_) writer_->save_soon();
       for (const std::string& news : air.look(monitor_.nodes(), run_time())) {
         options_.announce(news);
@@ -195,6 +198,8 @@ class Rehearsal {
     copy_ = replaced_
                 ? collection.finish(BootClock::now(), kWaitWhenReplaced, stop_, no_progress)
                 : collection.finish(due(), options_.patience, stop_, options_.progress, all_well);
+    drill_->call_off();
+    loop_.run_until([this] { return is_cut_short() || !drill_->awaits_word(); }, kLinkTimeout);
     writer_->save_now();
     writer_.reset();
     return log();
@@ -342,40 +347,11 @@ class Rehearsal {
     }
   }
 
-  std::vector<Subscription> schedule_faults(const Strike& strike) {
-    std::vector<Subscription> timers;
-    for (const Fault& fault : scenario_.faults) {
-      timers.push_back(loop_.after(from_seconds(fault.at_s) - run_time(), [this, &strike, &fault] {
-        if (replaced_) return;
-        const bool missed = run_time() > from_seconds(fault.at_s) + kLinkTimeout;
-        const bool struck = !missed && strike(fault);
-        const char* excuse = missed ? " did not happen: this command stood still at that time"
-                                    : " did not happen: no supervisor answers there";
-        options_.announce(fmt::format("At {:g} s: {} {}{}.", fault.at_s, name_of(fault.kind),
-                                      fault.node, struck ? "" : excuse));
-        if (!struck) return;
-        events_.struck(fault, run_time());
-        see_through(fault);
-        if (writer_) writer_->save_soon();
-      }));
-    }
-    return timers;
-  }
-
-  void see_through(const Fault& fault) {
-    const Duration left = times_.block_end(scenario_.segments - 1) - run_time();
-    const Duration length = from_seconds(std::min(fault.for_s, to_seconds(left)));
-    fault_ends_.push_back(loop_.after(length, [this, &fault, since = BootClock::now()] {
-      if (replaced_ || (supervisors_ && !supervisors_->in_touch_since(fault.node, since))) return;
-      events_.saw_a_fault_through();
-      if (writer_) writer_->save_soon();
-    }));
-  }
-
   void saw(const NodeState& before, const NodeState& after) {
     if (!replaced_ && serial_ && after.status.serial > *serial_) {
       replaced_ = true;
       stopped_ = after.status.stopped;
+      if (drill_) drill_->call_off();
     }
     // Until the start is fixed, an obstacle ends the run instead.
     if (start_ && is_tower_newly_hindered(before, after, run_.settings().id)) {
@@ -417,7 +393,7 @@ class Rehearsal {
   StatusMonitor monitor_;
   StoreClient store_{cluster_.layout(), cluster_.keys_of(kOperator)};
   EventLog events_;
-  std::vector<Subscription> fault_ends_;
+  std::optional<Drill> drill_;  // Once the start is fixed.
   Copy copy_;
   std::optional<std::uint64_t> serial_;  // Once the store has the run.
   bool replaced_ = false;
@@ -438,8 +414,16 @@ Instant rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
     rehearsal.publish_settings();
     rehearsal.await_nodes();
     nodes.tolerate_failures();
-    const auto strike = [&](const Fault& fault) {
-      nodes.strike(fault);
+    const std::vector<Fault>& faults = run.settings().scenario.faults;
+    FaultRecorder recorder(
+        rehearsal.loop(), rehearsal.network(), cluster.layout(),
+        [&](const FaultRecord& record) { rehearsal.hear(faults[record.index].node, record); });
+    const auto strike = [&](const std::string& /*node*/, Duration now,
+                            const std::optional<Strike>& order) {
+      if (!order) return true;
+      nodes.strike(faults[order->index]);
+      recorder.struck(run.settings().id, {now, order->index},
+                      std::min(order->length, order->to_last_block));
       return true;
     };
     // Within one machine, towers can send the whole of the feed's lead at once.
@@ -455,9 +439,8 @@ Instant rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,
                             const RehearsalOptions& options) {
   Rehearsal rehearsal(run, cluster, options, /*supervised=*/true);
   rehearsal.take_the_air();
-  const auto strike = [&](const Fault& fault) {
-    return rehearsal.strike_through_supervisor(fault);
-  };
+  rehearsal.supervisors().follow(run.settings().id, std::bind_front(&Rehearsal::hear, &rehearsal));
+  const auto strike = std::bind_front(&SupervisorLinks::send, &rehearsal.supervisors());
   const Duration countdown = std::max<Duration>(kLead + 2 * kBeat, time_to_synchronise(run));
   run.write_log(rehearsal.broadcast(countdown, strike, Collection::cannot_tell));
   declare_collected(run, rehearsal.copy(), cluster, options.announce);

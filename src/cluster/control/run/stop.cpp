@@ -10,6 +10,8 @@
 namespace layercast::inline control {
 namespace {
 
+constexpr Duration kTimeToAnswer = kLinkTimeout / 2;
+
 // The towers plan it, so that it takes the place of the stopped run on their disks too.
 RunSettings blank_run() {
   return {.id = random_id(),
@@ -22,46 +24,92 @@ RunSettings blank_run() {
           .blank = true};
 }
 
-std::uint64_t store_blank_run(Loop& loop, const ClusterDirectory& cluster,
-                              std::span<const NodeState> towers, Duration patience) {
-  std::uint64_t serial = 0;
-  for (const NodeState& tower : towers) serial = std::max(serial, tower.status.highest_serial);
-  StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
-  bool stored = false;
-  Worker worker(loop);
-  worker.submit([&] { serial = store.begin_run(blank_run(), patience, serial).serial; },
-                [&] { stored = true; });
-  while (!loop.run_until([&] { return stored; }, patience)) continue;
-  return serial;
-}
+class Stop {
+ public:
+  Stop(const ClusterDirectory& cluster, Duration patience)
+      : cluster_(cluster),
+        patience_(patience),
+        network_(loop_, cluster.keys_of(kOperator)),
+        monitor_(network_, {.nodes = cluster.layout().with_role(RoleKind::kTower)}),
+        supervisors_(network_, cluster.layout()) {}
+
+  std::optional<RunId> carry_out() {
+    const bool hears_both = loop_.run_until(
+        [this] { return std::ranges::all_of(towers_, &NodeState::reachable); }, kTimeToAnswer);
+    const NodeState* on_air = tower_on_air(towers_);
+    if (on_air != nullptr && !on_air->status.stopped) stopped_ = on_air->status.run;
+
+    supervisors_.stop_faults();
+    if (hears_both && on_air == nullptr) {
+      await_supervisors();
+      return std::nullopt;
+    }
+    const std::uint64_t serial = store_blank_run();
+    // A run whose towers play on keeps its say over the faults to come.
+    await_towers(serial, &NodeState::reachable);
+    supervisors_.claim(serial);
+    await_supervisors();
+    await_towers(serial, [this](const NodeState& tower) {
+      return tower.reachable || supervisors_.was_struck(tower.node);
+    });
+    return stopped_;
+  }
+
+ private:
+  std::uint64_t store_blank_run() {
+    std::uint64_t serial = 0;
+    for (const NodeState& tower : towers_) serial = std::max(serial, tower.status.highest_serial);
+    const bool hears_a_tower = std::ranges::any_of(towers_, &NodeState::reachable);
+    StoreClient store(cluster_.layout(), cluster_.keys_of(kOperator));
+    const auto job = [&] {
+      if (!hears_a_tower) {
+        const std::vector<KeptRun> runs = store.runs(patience_);
+        if (!runs.empty() && !runs.back().blank && !runs.back().collected)
+          stopped_ = runs.back().id;
+      }
+      serial = store.begin_run(blank_run(), patience_, serial).serial;
+    };
+    bool stored = false;
+    Worker worker(loop_);
+    worker.submit(job, [&] { stored = true; });
+    while (!loop_.run_until([&] { return stored; }, patience_)) continue;
+    return serial;
+  }
+
+  void await_towers(std::uint64_t serial, const std::function<bool(const NodeState&)>& is_awaited) {
+    const auto lags = [&](const NodeState& tower) {
+      return is_awaited(tower) && tower.status.highest_serial < serial;
+    };
+    if (loop_.run_until([&] { return std::ranges::none_of(towers_, lags); }, patience_)) return;
+    throw MachineFailure(std::ranges::find_if(towers_, lags)->node.name() +
+                         " does not hear the store, and sends until its plans run out");
+  }
+
+  void await_supervisors() {
+    // Among a thousand, first answers keep coming for a while.
+    for (std::size_t unheard = supervisors_.unheard(); unheard > 0; --unheard) {
+      if (!loop_.run_until([&] { return supervisors_.unheard() < unheard; }, kTimeToAnswer)) break;
+    }
+    loop_.run_until([this] { return !supervisors_.yet_to_obey(); }, patience_);
+    if (const std::optional<std::string> node = supervisors_.yet_to_obey()) {
+      throw MachineFailure("the supervisor of " + *node + " has not ended the run's faults");
+    }
+  }
+
+  const ClusterDirectory& cluster_;
+  const Duration patience_;
+  Loop loop_;
+  Network network_;
+  StatusMonitor monitor_;
+  const std::vector<NodeState>& towers_ = monitor_.nodes();
+  SupervisorLinks supervisors_;
+  std::optional<RunId> stopped_;
+};
 
 }  // namespace
 
 std::optional<RunId> stop_run(const ClusterDirectory& cluster, Duration patience) {
-  Loop loop;
-  Network network(loop, cluster.keys_of(kOperator));
-  const StatusMonitor monitor(network, {.nodes = cluster.layout().with_role(RoleKind::kTower)});
-  SupervisorLinks supervisors(network, cluster.layout());
-  const std::vector<NodeState>& towers = monitor.nodes();
-
-  const bool hears_both = loop.run_until(
-      [&] { return std::ranges::all_of(towers, &NodeState::reachable); }, kLinkTimeout / 2);
-  const NodeState* on_air = tower_on_air(towers);
-  if (hears_both && on_air == nullptr) return std::nullopt;
-  std::optional<RunId> stopped;
-  if (on_air != nullptr && !on_air->status.stopped) stopped = on_air->status.run;
-
-  supervisors.lift_faults();
-  const std::uint64_t serial = store_blank_run(loop, cluster, towers, patience);
-  supervisors.claim(serial);
-  const auto lags = [&](const NodeState& tower) {
-    return tower.reachable && tower.status.highest_serial < serial;
-  };
-  if (!loop.run_until([&] { return std::ranges::none_of(towers, lags); }, patience)) {
-    throw MachineFailure(std::ranges::find_if(towers, lags)->node.name() +
-                         " does not hear the store, and sends until its plans run out");
-  }
-  return stopped;
+  return Stop(cluster, patience).carry_out();
 }
 
 }  // namespace layercast::inline control

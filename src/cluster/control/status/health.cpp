@@ -6,13 +6,30 @@
 #include <utility>
 
 #include "cluster/control/run/kept_runs.h"
+#include "cluster/control/status/readiness.h"
+#include "cluster/control/supervisor/supervisor.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline control {
 namespace {
 
-// A thousand links can take longer to open than any one may. A lull so long ends the wait for them.
-constexpr Duration kLull = std::chrono::seconds(2);
+// A thousand links can take longer to open than any one may, so it goes on until `unheard` has not
+// fallen for a while. Halfway through such a lull it calls `in_a_lull`.
+void await_first_answers(Loop& loop, const std::function<bool()>& done,
+                         const std::function<std::size_t()>& unheard,
+                         const std::function<void()>& in_a_lull) {
+  const auto hears_more = [&] {
+    const std::size_t before = unheard();
+    loop.run_until(done, kLinkTimeout / 3);
+    return unheard() < before;
+  };
+  hears_more();
+  while (!done()) {
+    if (hears_more()) continue;
+    in_a_lull();
+    if (!hears_more()) return;
+  }
+}
 
 // A store that does not answer shows in its members and the towers.
 std::string why_crowded(StoreClient& store) {
@@ -27,12 +44,6 @@ std::string why_crowded(StoreClient& store) {
 }
 
 }  // namespace
-
-std::string trouble_of(const NodeState& state) {
-  if (!state.conflict.empty()) return "it runs another version";
-  if (!state.reachable) return "it is out of reach";
-  return state.is_misled ? kMisled : state.status.trouble;
-}
 
 std::vector<std::string> obstacles_among(std::span<const NodeState> nodes,
                                          std::uint32_t hosts_needed) {
@@ -70,14 +81,27 @@ Health check_health(const ClusterDirectory& cluster, std::uint32_t hosts_needed)
   const auto never_heard = [&] {
     return std::ranges::count(monitor.nodes(), 0U, &NodeState::start);
   };
-  loop.run_until(has_heard_all, kLinkTimeout - kLull);
-  for (auto before = std::ssize(monitor.nodes()) + 1; never_heard() < before;) {
-    before = never_heard();
-    loop.run_until(has_heard_all, kLull);
-  }
+  Layout silent;
+  std::optional<SupervisorLinks> supervisors;
+  const auto ask_supervisors = [&] {
+    if (supervisors) return;
+    for (const NodeState& state : monitor.nodes()) {
+      if (!state.reachable) silent.nodes.push_back(state.node);
+    }
+    supervisors.emplace(network, silent);
+  };
+  await_first_answers(loop, has_heard_all, never_heard, ask_supervisors);
   store.cancel();
 
-  Health health{monitor.nodes(), obstacles_among(monitor.nodes(), hosts_needed)};
+  const auto is_struck = [&](const Node& node) {
+    return supervisors && supervisors->is_struck(node);
+  };
+  const auto would_be_lifted = [&](const Node& node) {
+    return is_struck(node) && !supervisors->is_held(node);
+  };
+  Health health{monitor.nodes(),
+                obstacles_among(once_lifted(monitor.nodes(), would_be_lifted), hosts_needed)};
+  for (NodeState& state : health.nodes) state.is_struck = is_struck(state.node);
   if (has_asked_store && !crowded.empty()) health.obstacles.push_back(std::move(crowded));
   return health;
 }

@@ -10,16 +10,13 @@
 
 namespace layercast::inline control {
 
-// Why the node could serve no run. Empty if it could.
-std::string trouble_of(const NodeState& state);
-
 // Why no run could start on these nodes: a sentence for each cause.
 std::vector<std::string> obstacles_among(std::span<const NodeState> nodes,
                                          std::uint32_t hosts_needed);
 
 struct Health {
   std::vector<NodeState> nodes;
-  // As obstacles_among(), and a store that is too crowded.
+  // As obstacles_among() without the faults that a run would lift, and a store that is too crowded.
   std::vector<std::string> obstacles;
 };
 

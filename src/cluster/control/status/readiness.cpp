@@ -25,7 +25,8 @@ std::string obstacle_of(const NodeState& state, RunId run) {
 
 std::string why_missing(const NodeState& state, const std::string& obstacle) {
   if (!state.reachable) return state.node.name() + " is out of reach";
-  return state.node.name() + " is not ready" + (obstacle.empty() ? "" : " (" + obstacle + ")");
+  const std::string& why = obstacle.empty() ? state.status.trouble : obstacle;
+  return state.node.name() + " is not ready" + (why.empty() ? "" : " (" + why + ")");
 }
 
 // Of one role's nodes.
@@ -59,8 +60,15 @@ std::string awaiting(std::string_view task, const Readiness& state) {
                                : fmt::format("{} (waiting for {})", task, state.awaited);
 }
 
+std::string trouble_of(const NodeState& state) {
+  if (!state.conflict.empty()) return "it runs another version";
+  if (!state.reachable)
+    return state.is_struck ? "a scenario's fault holds it" : "it is out of reach";
+  return state.is_misled ? kMisled : state.status.trouble;
+}
+
 bool is_ready_for(const NodeState& state, RunId run) {
-  return concerns(state, run) && state.status.ready && !state.is_misled;
+  return concerns(state, run) && state.status.ready && trouble_of(state).empty();
 }
 
 Readiness readiness(std::span<const NodeState> nodes, RunId run, std::uint32_t spare_hosts) {
@@ -116,27 +124,51 @@ const NodeState* tower_on_air(std::span<const NodeState> nodes) {
   return found;
 }
 
-std::vector<NodeState> after_trial(std::vector<NodeState> nodes, RunId run,
-                                   const std::function<bool(const Node&)>& is_struck) {
-  // A fault at one node may be why another hears nothing.
-  const bool has_faults = std::ranges::any_of(nodes, is_struck, &NodeState::node);
-  // Hosts need not have been given a run that is in doubt.
-  const NodeState* tower = tower_on_air(nodes);
-  const RunId aired = tower != nullptr && tower->status.serial != 0 ? tower->status.run : 0;
+std::vector<NodeState> once_lifted(std::vector<NodeState> nodes, const IsStruck& is_struck) {
+  const auto is_silenced = [&](RoleKind role, std::uint32_t needed) {
+    std::uint32_t struck = 0;
+    std::uint32_t answering = 0;
+    for (const NodeState& state : nodes) {
+      if (state.node.role != role) continue;
+      if (is_struck(state.node)) {
+        ++struck;
+      } else if (state.reachable && (role == RoleKind::kTower || state.status.ready)) {
+        ++answering;
+      }
+    }
+    return struck > 0 && answering < needed;
+  };
+  const bool lacks_towers = is_silenced(RoleKind::kTower, kTowers - 1);
+  const bool lacks_members = is_silenced(RoleKind::kStore, kStores - 1);
   for (NodeState& state : nodes) {
     if (is_struck(state.node)) {
-      state = {.node = state.node, .reachable = true, .status = {.run = run, .ready = true}};
-      continue;
+      state.reachable = true;
+      state.is_misled = false;
+      state.status = RoleStatus();
+      state.status.ready = true;
+    } else if (state.status.is_deaf &&
+               (state.node.role == RoleKind::kHost ? lacks_towers : lacks_members)) {
+      state.status.trouble.clear();
     }
-    if (!follows_runs(state.node.role)) continue;
-    const RoleStatus& now = state.status;
-    const bool lacks_feed =
-        aired != 0 && (now.run == aired || now.run == 0) && !now.ready && now.obstacle.empty();
-    const bool would_hear = state.node.role == RoleKind::kTower ? now.hears_store : !lacks_feed;
-    state.status = {.run = state.trial.run,
-                    .ready = (would_hear || has_faults) && state.trial.obstacle.empty(),
-                    .obstacle = state.trial.obstacle,
-                    .most_receivers = state.trial.most_receivers};
+  }
+  return nodes;
+}
+
+std::vector<NodeState> after_trial(std::vector<NodeState> nodes, RunId run,
+                                   const IsStruck& is_struck) {
+  nodes = once_lifted(std::move(nodes), is_struck);
+  for (NodeState& state : nodes) {
+    RoleStatus& status = state.status;
+    if (is_struck(state.node)) {
+      status.run = run;
+    } else if (follows_runs(state.node.role)) {
+      status.run = state.trial.run;
+      status.ready = state.trial.obstacle.empty();
+      status.obstacle = state.trial.obstacle;
+      status.most_receivers = state.trial.most_receivers;
+    } else if (state.node.role == RoleKind::kStore && !status.is_deaf) {
+      status.obstacle = status.trouble;  // Nobody waits for a member.
+    }
   }
   return nodes;
 }

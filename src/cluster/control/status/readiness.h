@@ -34,6 +34,9 @@ std::uint32_t hosts_needed(const Layout& layout, std::optional<std::uint32_t> ch
 // A task's name for a line of progress, with the nodes that it waits for.
 std::string awaiting(std::string_view task, const Readiness& state);
 
+// Why the node could serve no run. Empty if it could.
+std::string trouble_of(const NodeState& state);
+
 bool is_ready_for(const NodeState& state, RunId run);
 
 Readiness readiness(std::span<const NodeState> nodes, RunId run, std::uint32_t spare_hosts = 0);
@@ -41,10 +44,15 @@ Readiness readiness(std::span<const NodeState> nodes, RunId run, std::uint32_t s
 // A tower that had a run on air when it was last heard, or null.
 const NodeState* tower_on_air(std::span<const NodeState> nodes);
 
-// The nodes as they would be if the run that they were to try took the air. That would lift the
-// faults of the one on air, so a node that `is_struck` is taken to pass.
+using IsStruck = std::function<bool(const Node&)>;
+
+// The nodes as they would be without a scenario's faults. One that is struck is taken to be sound.
+// So is a deaf one, if the faults leave too few for it to hear.
+std::vector<NodeState> once_lifted(std::vector<NodeState> nodes, const IsStruck& is_struck);
+
+// The same if the run that they were to try took the air, which would lift those faults.
 std::vector<NodeState> after_trial(std::vector<NodeState> nodes, RunId run,
-                                   const std::function<bool(const Node&)>& is_struck);
+                                   const IsStruck& is_struck);
 
 // Names the slowest host that has more receivers than it could restart in time, and what would do.
 // Empty if there is none.

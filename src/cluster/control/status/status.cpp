@@ -15,7 +15,6 @@ namespace {
 
 constexpr const char* kService = "status";
 constexpr Duration kBeat = std::chrono::milliseconds(200);
-constexpr std::uint64_t kLeastFreeBytes = 64 << 10;
 
 // With those before its last that it leaves out.
 std::uint32_t hosts_known_to(const Layout& layout) {
@@ -60,7 +59,6 @@ void drop_what_other_roles_say(RoleKind role, wire::NodeStatus& status) {
     status.clear_serial();
     status.clear_highest_serial();
     status.clear_on_air();
-    status.clear_hears_store();
     status.clear_run_on_air();
     status.clear_stopped();
   }
@@ -88,8 +86,9 @@ StatusService::StatusService(const NodeContext& context, Role& role)
 
 void StatusService::publish() {
   RoleStatus status = role_.status();
-  if (free_disk_space(context_.data_directory) < kLeastFreeBytes) {
-    status.trouble = "its disk is full";
+  if (std::string trouble = disk_.trouble(); !trouble.empty()) {
+    status.trouble = std::move(trouble);
+    status.is_deaf = false;
   }
   ready_.Set(status.trouble.empty() ? 1 : 0);
   wire::NodeStatus message;
@@ -101,7 +100,7 @@ void StatusService::publish() {
   message.set_highest_serial(status.highest_serial);
   message.set_most_receivers(status.most_receivers);
   message.set_on_air(status.on_air);
-  message.set_hears_store(status.hears_store);
+  message.set_is_deaf(status.is_deaf);
   message.set_ready(status.ready);
   message.set_obstacle(status.obstacle);
   message.set_trouble(status.trouble);
@@ -211,7 +210,7 @@ void StatusMonitor::hear(NodeState& state, std::string_view message) {
   now.status.highest_serial = heard.highest_serial();
   now.status.most_receivers = heard.most_receivers();
   now.status.on_air = heard.on_air();
-  now.status.hears_store = heard.hears_store();
+  now.status.is_deaf = heard.is_deaf();
   now.status.trouble = heard.trouble();
   now.status.stopped = heard.stopped();
   if (heard.has_run_on_air()) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/control/sizing/resources.h"
+#include "cluster/control/status/disk_watch.h"
 #include "cluster/control/status/trial.h"
 #include "cluster/net/worker.h"
 #include "cluster/node/role.h"
@@ -35,6 +36,7 @@ class StatusService {
   const std::uint32_t hosts_;
   Gauge& ready_ = context_.metrics.gauge("ready", "1 while this node could serve a run");
   Resources resources_;
+  DiskWatch disk_{context_.loop, context_.data_directory};
   std::pair<RunId, bool> last_ordered_;  // With whether it was a timing.
   std::optional<double> last_cores_;
   TrialResult trial_;
@@ -59,6 +61,7 @@ struct NodeState {
   bool is_misled = false;
   TrialResult trial;
   std::optional<Resources> resources;
+  bool is_struck = false;  // By its supervisor's word, if that was asked.
 };
 
 inline constexpr const char* kMisled =

@@ -22,12 +22,6 @@ constexpr std::uint32_t kMostReceiversTimed = 16;
 constexpr Duration kTimeToStartReceivers = 30s;
 constexpr Duration kPollPeriod = 5ms;
 
-void try_disk(const Path& directory, std::string_view content) {
-  const Path file = directory / "trial-run.tmp";
-  write_file(file, content);
-  remove(file);
-}
-
 // Those that are due before air time.
 void try_plans(const RunSettings& settings) {
   const Scenario& scenario = settings.scenario;

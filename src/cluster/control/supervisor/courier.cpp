@@ -6,10 +6,12 @@
 
 namespace layercast::inline control {
 
-Courier::Courier(Network& network, const Layout& layout, const char* service, const Report& report,
-                 const std::function<void()>& stored) {
-  const std::string delivery = serialize(Delivery{{report}});
-  const std::string receipt = serialize(Receipt{{report.key}});
+Courier::Courier(Network& network, const Layout& layout, const char* service,
+                 const std::vector<Report>& reports, const std::function<void()>& stored) {
+  const std::string delivery = serialize(Delivery{reports});
+  Receipt whole;
+  for (const Report& report : reports) whole.stored.push_back(report.key);
+  const std::string receipt = serialize(whole);
   for (const Node& node : layout.with_role(RoleKind::kCollector)) {
     std::unique_ptr<Link>& link = links_.at(node.index);
     const auto received = [&link, receipt, stored](std::string_view answer) {

@@ -1,10 +1,11 @@
-// A supervisor's report on its way. Each collector is given it until it has stored it.
+// A supervisor's reports on their way. Each collector is given them until it has stored all.
 #pragma once
 
 #include <array>
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "cluster/net/network.h"
 #include "results/format/report.h"
@@ -14,8 +15,8 @@ namespace layercast::inline control {
 class Courier {
  public:
   // `stored` is called after each receipt, and may destroy the courier.
-  Courier(Network& network, const Layout& layout, const char* service, const Report& report,
-          const std::function<void()>& stored = {});
+  Courier(Network& network, const Layout& layout, const char* service,
+          const std::vector<Report>& reports, const std::function<void()>& stored = {});
   Courier(const Courier&) = delete;
   Courier& operator=(const Courier&) = delete;
 

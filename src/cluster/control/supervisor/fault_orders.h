@@ -1,18 +1,21 @@
 // Strikes a node for the latest run that its supervisor has heard of.
 //
-// A command that has yet to take the air may have the faults lifted, once their own operator has
-// gone. It may then fail, and their run play on without them. So while that run is on air, the
-// collectors first store that its fault was lifted, and its verdict cannot be `kept`.
+// A run that has yet to take the air may have the faults lifted once their own operator has gone,
+// and `stop` at any time. Either may then fail, and their run play on without them. So while that
+// run is on air, the collectors first store that its fault was lifted, and it cannot be `kept`.
 #pragma once
 
 #include <cstdint>
+#include <list>
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "cluster/control/registry/follower.h"
-#include "cluster/control/supervisor/courier.h"
+#include "cluster/control/supervisor/fault_recorder.h"
 #include "cluster/control/supervisor/supervised_node.h"
+#include "cluster/feed/clock/run_clock.h"
 
 namespace layercast::inline control {
 
@@ -24,15 +27,17 @@ class FaultOrders {
   FaultOrders(Loop& loop, Network& network, const Layout& layout, const Node& self,
               SupervisedNode& node);
 
-  // The message is a FaultOrder.
-  void obey(const std::weak_ptr<Link>& sender, std::string_view message);
-  // Call it whenever an operator's link has closed.
-  void lift_if_abandoned();
-  // Another command wants the faults lifted, and their own operator has gone.
-  bool are_abandoned() const;
+  // An operator's link, which brings FaultOrders and is told each SupervisorState.
+  void serve(std::shared_ptr<Link> link);
 
  private:
-  void confess();
+  void obey(const std::weak_ptr<Link>& sender, std::string_view message);
+  void review();
+  void lift_if_asked();
+  // Whether it need not be told, or two collectors have stored it.
+  bool confess();
+  void lift();
+  void tell_state();
 
   Loop& loop_;
   Network& network_;
@@ -40,13 +45,18 @@ class FaultOrders {
   const Node& self_;
   SupervisedNode& node_;
   std::uint64_t serial_ = 0;
-  RunId run_ = 0;               // That of the last fault...
-  Instant last_deadline_;       // ...and its end.
-  std::weak_ptr<Link> owner_;   // The operator of the run with that serial.
-  std::weak_ptr<Link> suitor_;  // The last that asked with none.
+  std::optional<RunClock> clock_;  // That run's. Only its lower bound is known.
+  std::weak_ptr<Link> owner_;      // That run's operator.
+  std::weak_ptr<Link> suitor_;     // The last run that asked with no serial...
+  std::weak_ptr<Link> stopper_;    // ...and the last `stop`.
+  Instant last_deadline_;          // Of the last fault's run.
   std::optional<RegistryFollower> follower_;
   std::optional<Courier> confession_;
   bool has_lifted_ = false;  // A fault of that run.
+  FaultRecorder recorder_;
+  std::list<std::shared_ptr<Link>> operators_;
+  std::string told_;
+  Subscription next_review_;
 };
 
 }  // namespace layercast::inline control

@@ -15,7 +15,7 @@ void HostWard::note_death() {
   if (!dead || dead->death == Death::kKilled || dead->is_outdated) return;
   const std::optional<Incarnation> mark = Lineage(dead->progress.incarnation.host, dead).mark_end();
   if (!mark || std::exchange(told_, mark->mark->end) == mark->mark->end) return;
-  courier_.emplace(network_, layout_, kGiveService, seal(*mark));
+  courier_.emplace(network_, layout_, kGiveService, std::vector{seal(*mark)});
 }
 
 bool HostWard::is_telling() const { return courier_ && courier_->receipts() < kCollectors; }

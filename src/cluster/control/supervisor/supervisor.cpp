@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <future>
-#include <list>
 #include <tuple>
 
 #include "cluster/control/control.pb.h"
@@ -103,22 +103,8 @@ ExitStatus supervise_node(NodeRequest request) {
   loop.post(collect_endings);
 
   FaultOrders orders(loop, network, cluster.layout(), self, node);
-  std::list<std::shared_ptr<Link>> operators;
-  const auto tell_if_struck = [&](Link& link) {
-    if (node.is_struck()) link.send({});
-  };
-  const auto obey = [&](const std::weak_ptr<Link>& sender, std::string_view message) {
-    orders.obey(sender, message);
-    if (orders.are_abandoned()) return;
-    for (const std::shared_ptr<Link>& link : operators) tell_if_struck(*link);
-  };
-  const Subscription service = network.serve(kService, [&](std::shared_ptr<Link> link) {
-    if (link->peer() != kOperator) return;
-    link->set_handlers({.received = std::bind_front(obey, std::weak_ptr(link)),
-                        .closed = [&] { orders.lift_if_abandoned(); }});
-    tell_if_struck(*link);
-    operators.remove_if([](const auto& old) { return !old->is_open(); });
-    operators.push_back(std::move(link));
+  const Subscription service = network.serve(kService, [&](std::unique_ptr<Link> link) {
+    if (link->peer() == kOperator) orders.serve(std::move(link));
   });
   try {
     loop.run();
@@ -134,63 +120,90 @@ Descriptor accompany_if_needed(const NodeRequest& request) {
   return start_companion(std::bind_front(accompany_host, request));
 }
 
-SupervisorLinks::SupervisorLinks(Network& network, const Layout& layout) : layout_(layout) {
+SupervisorLinks::SupervisorLinks(Network& network, const Layout& layout) {
   for (const Node& node : layout.nodes) {
-    std::unique_ptr<Link>& link = links_[node.name()];
-    link = network.dial(node, kService,
-                        {.opened = [this, &link] { greet(*link); },
-                         .received =
-                             [this, &link](std::string_view /*empty*/) {
-                               (serial_ == kNoSerial ? held_ : struck_).insert(link->peer());
-                             }},
-                        Port::kSupervisor);
+    Supervisor& one = supervisors_[node.name()];
+    one.role = node.role;
+    one.link = network.dial(node, kService,
+                            {.opened = [this, &one] { greet(one); },
+                             .received = [this, &one](std::string_view state) { hear(one, state); },
+                             .closed = [&one] { one.state.reset(); }},
+                            Port::kSupervisor);
   }
 }
 
-void SupervisorLinks::lift_faults(const std::set<RoleKind>& except) {
-  spared_.clear();
-  for (const Node& node : layout_.nodes) {
-    if (except.contains(node.role)) spared_.insert(node.name());
+void SupervisorLinks::hear(Supervisor& supervisor, std::string_view message) {
+  wire::SupervisorState state;
+  if (!state.ParseFromArray(message.data(), message.size())) return;
+  supervisor.state = {state.serial(), state.is_struck(), state.is_held()};
+  if (state.is_struck()) struck_.insert(supervisor.link->peer());
+  if (!recorded_ || state.run() != run_) return;
+  for (const wire::SupervisorState::Fault& fault : state.faults()) {
+    recorded_(supervisor.link->peer(),
+              {Duration(fault.at_ns()), fault.index(), fault.has_lasted()});
   }
-  claim(kNoSerial);
+}
+
+std::size_t SupervisorLinks::unheard() const {
+  return std::ranges::count_if(supervisors_, [](const auto& one) { return !one.second.state; });
 }
 
 bool SupervisorLinks::is_held(const Node& node) const {
-  return serial_ == kNoSerial && held_.contains(node.name());
+  const std::optional<State>& state = supervisors_.at(node.name()).state;
+  return state && state->is_held;
+}
+
+std::optional<std::string> SupervisorLinks::yet_to_obey() const {
+  for (const auto& [name, one] : supervisors_) {
+    if (one.state && (one.state->is_struck || one.state->serial < serial_)) return name;
+  }
+  return std::nullopt;
+}
+
+void SupervisorLinks::lift_faults(const std::set<RoleKind>& except) {
+  spared_ = except;
+  claim(kNoSerial);
+}
+
+void SupervisorLinks::stop_faults() {
+  stops_ = true;
+  lift_faults();
 }
 
 void SupervisorLinks::claim(std::uint64_t serial) {
   serial_ = serial;
-  for (const auto& [name, link] : links_) greet(*link);
+  for (const auto& [name, one] : supervisors_) greet(one);
 }
 
-void SupervisorLinks::greet(Link& link) const {
-  if (!serial_ || spared_.contains(link.peer())) return;
+void SupervisorLinks::greet(const Supervisor& supervisor) const {
+  if (!serial_ || spared_.contains(supervisor.role)) return;
   wire::FaultOrder greeting;
   greeting.set_serial(*serial_);
-  link.send(greeting.SerializeAsString());
+  greeting.set_stops(stops_);
+  supervisor.link->send(greeting.SerializeAsString());
 }
 
-bool SupervisorLinks::strike(const Fault& fault, RunId run, Instant last_deadline,
-                             Instant latest_end) {
-  const auto seconds_to = [](Instant end) {
-    return std::max(to_seconds(end - BootClock::now()), 0.0);
-  };
+void SupervisorLinks::follow(RunId run, Recorded recorded) {
+  run_ = run;
+  recorded_ = std::move(recorded);
+}
+
+bool SupervisorLinks::send(const std::string& node, Duration now,
+                           const std::optional<Strike>& strike) {
   wire::FaultOrder order;
   order.set_serial(serial_.value_or(kNoSerial));
-  order.set_kind(static_cast<wire::FaultOrder::Kind>(fault.kind));
-  order.set_seconds(std::min(fault.for_s, seconds_to(latest_end)));
-  order.set_run(run);
-  order.set_seconds_on_air(seconds_to(last_deadline));
-  Link& link = *links_.at(fault.node);
+  order.set_run(run_);
+  order.set_sent_at_ns(now.count());
+  if (strike) {
+    order.set_index(strike->index);
+    order.set_kind(static_cast<wire::FaultOrder::Kind>(strike->kind));
+    order.set_seconds(to_seconds(strike->length));
+    order.set_seconds_of_blocks(to_seconds(strike->to_last_block));
+    order.set_seconds_on_air(to_seconds(strike->to_last_deadline));
+  }
+  Link& link = *supervisors_.at(node).link;
   link.send(order.SerializeAsString());
   return link.is_open();
-}
-
-bool SupervisorLinks::in_touch_since(const std::string& node, Instant since) const {
-  const Link& link = *links_.at(node);
-  return link.is_open() && link.connected_at() <= since &&
-         link.heard_at() > BootClock::now() - kLinkTimeout;
 }
 
 }  // namespace layercast::inline control

@@ -2,6 +2,7 @@
 // when it dies, and strikes it with the scenario's faults on the operator's order.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -12,6 +13,7 @@
 #include "core/base/error.h"
 #include "core/coding/plan.h"
 #include "core/scenario/scenario.h"
+#include "results/format/fault_record.h"
 
 namespace layercast::inline control {
 
@@ -22,38 +24,70 @@ ExitStatus supervise_node(NodeRequest request);
 // after the result is closed. Call it before any thread is made.
 [[nodiscard]] Descriptor accompany_if_needed(const NodeRequest& request);
 
+// One of the scenario's faults, as it is ordered.
+struct Strike {
+  std::uint32_t index = 0;
+  FaultKind kind = FaultKind::kRestart;
+  Duration length{};
+  Duration to_last_block{};  // To its end.
+  Duration to_last_deadline{};
+};
+
 // The operator's links to all supervisors.
 class SupervisorLinks {
  public:
-  // Keeps a reference to the layout.
+  using Recorded = std::function<void(const std::string& node, const FaultRecord& record)>;
+
   SupervisorLinks(Network& network, const Layout& layout);
   SupervisorLinks(const SupervisorLinks&) = delete;
   SupervisorLinks& operator=(const SupervisorLinks&) = delete;
 
-  // Whether an earlier run's fault has struck the node, and is still to be lifted.
-  bool is_struck(const Node& node) const { return !serial_ && struck_.contains(node.name()); }
-  bool has_met_faults() const { return !struck_.empty() || !held_.empty(); }
+  // Whether a fault has held the node since these links were made.
+  bool was_struck(const Node& node) const { return struck_.contains(node.name()); }
+  bool has_met_faults() const { return !struck_.empty(); }
+  // The same, until they are asked to lift faults.
+  bool is_struck(const Node& node) const { return !serial_ && was_struck(node); }
+  // Whether a fault holds it whose operator is still there.
+  bool is_held(const Node& node) const;
+  // How many are not within reach.
+  std::size_t unheard() const;
+
   // From now on each that is reached lifts the faults of a run whose operator has gone.
   void lift_faults(const std::set<RoleKind>& except = {});
-  // Whether the node's supervisor answered that by keeping its fault.
-  bool is_held(const Node& node) const;
+  // The same for those of any run.
+  void stop_faults();
   // From now on they take faults for the run with this serial, and for no earlier one.
   void claim(std::uint64_t serial);
+  // The node of one within reach that still has a fault, or has not answered the claim.
+  std::optional<std::string> yet_to_obey() const;
 
-  // Whether the order could be sent. The fault is lifted at `latest_end`, if not before.
-  bool strike(const Fault& fault, RunId run, Instant last_deadline, Instant latest_end);
-  // If not, the node's supervisor may have been restarted, or have obeyed another run.
-  bool in_touch_since(const std::string& node, Instant since) const;
+  // From now on orders are for this run. Each of its records is told, at least once.
+  void follow(RunId run, Recorded recorded);
+  // Tells the run time, and perhaps a fault. Returns whether that could be sent.
+  bool send(const std::string& node, Duration now, const std::optional<Strike>& strike);
 
  private:
-  void greet(Link& link) const;
+  struct State {
+    std::uint64_t serial;
+    bool is_struck;
+    bool is_held;
+  };
+  struct Supervisor {
+    RoleKind role = RoleKind::kHost;
+    std::optional<State> state;  // While it is within reach.
+    std::unique_ptr<Link> link;
+  };
 
-  const Layout& layout_;
+  void greet(const Supervisor& supervisor) const;
+  void hear(Supervisor& supervisor, std::string_view message);
+
   std::optional<std::uint64_t> serial_;
-  std::set<std::string> spared_;  // These are not greeted yet.
+  bool stops_ = false;
+  std::set<RoleKind> spared_;  // These are not greeted yet.
   std::set<std::string> struck_;
-  std::set<std::string> held_;
-  std::map<std::string, std::unique_ptr<Link>> links_;
+  RunId run_ = 0;
+  Recorded recorded_;
+  std::map<std::string, Supervisor> supervisors_;
 };
 
 }  // namespace layercast::inline control

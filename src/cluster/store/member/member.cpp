@@ -56,7 +56,8 @@ class Member : public Role {
     const bool waits = !serving_ && obstacle_.empty();
     return {.ready = serving_,
             .obstacle = obstacle_,
-            .trouble = waits ? "it waits for the other members" : obstacle_};
+            .trouble = waits ? "it waits for the other members" : obstacle_,
+            .is_deaf = waits};
   }
 
  private:
@@ -159,6 +160,7 @@ class Member : public Role {
   }
 
   void sync(const Digests& records, const LedgerService::Reply& reply) {
+    if (records.empty()) return reply(status().trouble.empty());  // See LedgerWatch.
     if (me_.phase < Phase::kFilling && me_.phase != Phase::kBootstrapping) return reply(false);
     submit([this, records] { return replica_->sync(records) ? Headway::kSome : Headway::kNone; },
            [reply](Headway headway) { reply(headway != Headway::kNone); });

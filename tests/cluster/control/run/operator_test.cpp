@@ -115,7 +115,7 @@ TEST_F(Operator, BlamesNoNodeForItsOwnStandstill) {
 }
 
 TEST_F(Operator, LogsEachStandstillOfAHostOnceUnlessAFaultCoversIt) {
-  events.struck({FaultKind::kPause, "host-1", 2, 1}, 2s);
+  events.recorded(std::vector<Fault>{{FaultKind::kPause, "host-1", 2, 1}}, {2s});
   std::vector<Standstill> told{{1950ms, 3050ms}};
   EXPECT_FALSE(events.stood_still("host-1", told));
   told.push_back({5s, 5500ms});
@@ -128,8 +128,11 @@ TEST_F(Operator, LogsEachStandstillOfAHostOnceUnlessAFaultCoversIt) {
 }
 
 TEST_F(Operator, LogsItsOwnFaultOnce) {
-  events.struck({FaultKind::kKill, "tower-1", 2, 3}, 2s);
+  const std::vector<Fault> faults{{FaultKind::kKill, "tower-1", 2, 3}};
+  events.ordered(faults[0], 2s);
   sees("tower-1", false, 1, 2010ms);
+  EXPECT_TRUE(events.recorded(faults, {2s}));
+  EXPECT_FALSE(events.recorded(faults, {2s}));
   sees("tower-1", true, 2, 5100ms);
   ASSERT_EQ(events.log().events.size(), 1);
   EXPECT_EQ(events.log().events[0].what, "kill");

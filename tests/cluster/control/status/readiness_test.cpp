@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "cluster/control/status/health.h"
 #include "cluster/layout/placement.h"
 
@@ -51,11 +53,7 @@ class SoundCluster : public testing::Test {
       const bool is_tower = node.role == RoleKind::kTower;
       nodes.push_back({.node = node,
                        .reachable = true,
-                       .status = {.run = kAired,
-                                  .ready = true,
-                                  .serial = 1,
-                                  .on_air = is_tower,
-                                  .hears_store = is_tower},
+                       .status = {.run = kAired, .ready = true, .serial = 1, .on_air = is_tower},
                        .trial = {kNext}});
     }
   }
@@ -65,8 +63,13 @@ class SoundCluster : public testing::Test {
   }
   NodeState& state(const std::string& name) { return nodes[place_of(name)]; }
 
-  Readiness for_the_next(const std::string& struck = "") const {
-    const auto is_struck = [&](const Node& node) { return node.name() == struck; };
+  void deafen(const std::string& name) {
+    state(name).status.trouble = "it hears nothing";
+    state(name).status.is_deaf = true;
+  }
+
+  Readiness for_the_next(const std::set<std::string>& struck = {}) const {
+    const auto is_struck = [&](const Node& node) { return struck.contains(node.name()); };
     return readiness(after_trial(nodes, kNext, is_struck), kNext);
   }
 
@@ -117,7 +120,12 @@ TEST_F(SoundCluster, CouldStartTheNextRunOnlyIfEveryHostHasPassedAndIsFed) {
   EXPECT_TRUE(for_the_next().enough);
   NodeState& host = state("host-2");
   host.status.ready = false;
-  EXPECT_FALSE(for_the_next().enough);
+  deafen("host-2");
+  for (const RunId its_run : {RunId{0}, RunId{77}, kAired}) {
+    host.status.run = its_run;
+    EXPECT_FALSE(for_the_next().enough);
+  }
+  host.status.trouble.clear();
   host.status.obstacle = "too many processes for the run on air";
   EXPECT_TRUE(for_the_next().enough);
   host.trial = {};
@@ -127,16 +135,35 @@ TEST_F(SoundCluster, CouldStartTheNextRunOnlyIfEveryHostHasPassedAndIsFed) {
 }
 
 TEST_F(SoundCluster, CouldStartTheNextRunOnlyIfATowerHearsTheStore) {
-  state("tower-1").status.hears_store = false;
+  deafen("tower-1");
   EXPECT_TRUE(for_the_next().enough);
-  state("tower-2").status.hears_store = false;
+  deafen("tower-2");
   EXPECT_FALSE(for_the_next().enough);
 }
 
 TEST_F(SoundCluster, ExpectsAHostBackOnlyIfAScenariosFaultKeepsItAway) {
   state("host-1").reachable = false;
-  EXPECT_FALSE(for_the_next("host-2").enough);
-  EXPECT_TRUE(for_the_next("host-1").enough);
+  EXPECT_FALSE(for_the_next({"host-2"}).enough);
+  EXPECT_TRUE(for_the_next({"host-1"}).enough);
+}
+
+TEST_F(SoundCluster, CouldNotStartTheNextRunWithTwoCollectorsInTrouble) {
+  for (const char* name : {"collector-1", "collector-2"}) {
+    EXPECT_TRUE(for_the_next().enough);
+    state(name).status.trouble = "its disk is full";
+  }
+  EXPECT_FALSE(for_the_next().enough);
+  EXPECT_THAT(for_the_next().missing, testing::HasSubstr("is not ready (its disk is full)"));
+}
+
+TEST_F(SoundCluster, ForgivesOnlyTheDeafnessThatFaultsExplain) {
+  deafen("host-1");
+  EXPECT_FALSE(for_the_next({"collector-1", "store-1", "store-2", "tower-1", "host-2"}).enough);
+  EXPECT_TRUE(for_the_next({"tower-1", "tower-2"}).enough);
+  deafen("tower-1");
+  deafen("tower-2");
+  EXPECT_FALSE(for_the_next({"host-1", "store-1"}).enough);
+  EXPECT_TRUE(for_the_next({"host-1", "store-1", "store-2"}).enough);
 }
 
 }  // namespace
