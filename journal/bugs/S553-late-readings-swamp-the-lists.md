@@ -45,6 +45,16 @@ the run is. Readings have numbers of their own, so the operator's looks at what 
 | Offers list only the writers that have changed | That leaves the operator's and the verdict's costs |
 | One reading for many batches | A crash would leave all those batches in doubt |
 
+Three real collectors were given made-up reports of 991 hosts with two phones each, and a late reading for every batch. Each size ran once, with default
+options, on four cores. Builds and tests shared those, above all with the larger.
+
+| Segments | Reports | `report --cluster`, into a directory with only the settings | `report` alone | Unreported |
+|---|---|---|---|---|
+| 540 | 1.1 million | 25 s | 5.5 s | 0 |
+| 5,400 | 10.7 million | 403 s | 71 s | 0 |
+
+The larger took 1.9 GB, since the verdict reads all readings at once before it packs them.
+
 ## Cost
 
 A format. Why readings came late on the 1,000 machines is still not traced, and the fix was not run there.
