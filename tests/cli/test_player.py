@@ -89,3 +89,24 @@ def test_report_refuses_a_bad_key(
     simulate(layercast, tmp_path / "run")
     error = layercast("report", tmp_path / "run", "--set", setting, status=2).stderr
     assert setting in error and cause in error
+
+
+def test_a_second_stream_is_played_at_its_own_bitrates(layercast: Program, tmp_path: Path) -> None:
+    cell = """budget = 900
+segments = 40
+player.key_frame_every = 8
+coding.packets = [300, 300, 40, 33]
+stream = [{ name = "main", layer_kbps = [2000, 4000] }, { name = "goal", layer_kbps = [100, 300] }]
+group = [
+  { name = "front", phones = 20, watches = "main", target_layer = 1, loss = 0 },
+  { name = "back", phones = 200, watches = "goal", target_layer = 1, loss = 0.2 },
+]
+"""
+    told = layercast.json("simulate", write_scenario(tmp_path, cell), "--out", tmp_path / "run")
+    group = told["groups"][1]
+    decoded: dict[str, list[int]] = defaultdict(list)
+    for row in layercast.export(tmp_path / "run"):
+        if row["group"] == group["name"]:
+            decoded[row["phone"]].append(int(row["layer"]))
+    rates = [(0, 100, 300)[layer] for own in decoded.values() for layer in shown_by(own, 8, 0)]
+    assert group["viewer"]["played_kbps"] == pytest.approx(sum(rates) / len(rates))

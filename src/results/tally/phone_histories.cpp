@@ -74,8 +74,10 @@ void PhoneHistories::add(std::uint32_t host, std::span<const Outcome> seats) {
   add_shown(host, seats, [&](std::size_t seat, std::uint8_t last, std::uint8_t decoded) {
     const std::uint8_t on_screen =
         playback.shown(last, decoded, ready.subspan(seat * sizes.size(), sizes.size()));
-    for (std::size_t layer = on_screen; layer < decoded; ++layer)
-      unshown_bytes_[numbers[seat]] += sizes[layer];
+    for (std::size_t layer = on_screen; layer < decoded; ++layer) {
+      const Group& group = scenario_.groups[bands_.all()[numbers[seat]].group];
+      unshown_bytes_[numbers[seat]] += sizes[scenario_.video.streams[group.stream].first + layer];
+    }
     return on_screen;
   });
 }
