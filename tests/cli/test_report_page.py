@@ -530,3 +530,17 @@ def test_a_group_with_no_target_is_not_said_to_have_missed_none(
     assert "far" in strips and "dead" not in strips
     assert "Those phones had no target." in browser.text("#events")
     assert "it struck no group that has a target" in layercast("report", reader.run).stdout
+
+
+def test_visitors_are_counted_beside_the_phones(reader: Reader, browser: Browser) -> None:
+    verdict = reader.simulated(
+        SMALL_CELL, '--set=move=[{at_s=0.5,for_s=1,from="near",to="far",share=0.5}]'
+    )
+    assert verdict["groups"][1]["visitors"] > 1
+    cell = browser.rows("The counts behind the shares")[1][2]
+    assert cell.split() == ["40", "+", str(verdict["groups"][1]["visitors"]), "visitors"]
+
+
+def test_a_capped_rate_says_that_it_is_cut(reader: Reader, browser: Browser) -> None:
+    reader.simulated(SMALL_CELL, "--set=video.capped=true", "--set=budget=65")
+    assert any("Video, cut to the cap" in text for text in browser.texts("header .figures > div"))

@@ -139,3 +139,10 @@ def test_fades_of_five_seconds_stall_a_phone_for_many_segments(
         stalls[phone] = stalls[phone] + 1 if row["layer"] == "0" else 0
         longest = max(longest, stalls[phone])
     assert 22 <= longest <= 60
+
+
+def test_a_figure_that_does_not_apply_is_null(layercast: Program, tmp_path: Path) -> None:
+    scenario = write_scenario(tmp_path, SMALL_CELL)
+    group = layercast.json("simulate", scenario, "--out", tmp_path / "run")["groups"][0]
+    keys = ("coverage", "traces", "outside_coverage", "outside_events")
+    assert [group[key] for key in keys] == [1, [], None, None]

@@ -33,7 +33,8 @@ function bearerParts({ carrier, peaks, plan, renditions }) {
         layer.fec_overhead === null ? "not sent" : roundedPercent(layer.fec_overhead),
         ...(seats.length > 0 ? [percent(seats[index], 1)] : []),
       ]), 2),
-    element("p.quiet", peaks?.needs ? `The overhead is that of segment ${plan.segment}. ` : "",
+    element("p.quiet", "These are the plan's figures for the budget that this run had. ",
+      peaks?.needs ? `The overhead is that of segment ${plan.segment}. ` : "",
       seats.length === 0 ? "" : "Seats is the planner's estimate of how many of those with an " +
         `SINR keep that ${noun.toLowerCase()} as often as promised, covered or not.`),
   ];

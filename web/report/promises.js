@@ -79,9 +79,11 @@ function outsideCoverage() {
 
 /** @param {RunReport} report @param {GroupResult} group @returns {Content[][]} */
 function countRows(report, group) {
-  /** @param {Counts & {phones: number}} counts */
-  const sizes = ({ phones, present, reached, absent }) =>
-    [phones, present, present - reached, ...(report.simulated ? [] : [absent])].map(commas);
+  /** @param {Counts & {phones: number, visitors?: number}} counts */
+  const sizes = ({ phones, visitors, present, reached, absent }) => [
+    commas(phones) + (visitors ? ` + ${counted(visitors, "visitor")}` : ""),
+    ...[present, present - reached, ...(report.simulated ? [] : [absent])].map(commas),
+  ];
   const rest = group.outside_coverage;
   const judged = [
     named(group.name),
@@ -91,7 +93,7 @@ function countRows(report, group) {
     percent(group.predicted),
     percent(group.worst_seats.share),
   ];
-  if (!rest?.phones) return [judged];
+  if (!rest || !(rest.phones || rest.visitors)) return [judged];
   return [judged, [outsideCoverage(), percent(rest.share), ...sizes(rest), "", "", ""]];
 }
 

@@ -72,8 +72,9 @@ interface GroupResult extends Counts {
   predicted: number | null;
   confidence_interval: [number, number] | null;
   worst_seats: Band;
-  outside_coverage?: Band & { viewer: Viewer | null };
-  outside_events?: Counts;
+  visitors?: number;
+  outside_coverage: (Band & { visitors?: number; viewer: Viewer | null }) | null;
+  outside_events: Counts | null;
   viewer: Viewer | null;
   miss_causes: Record<string, number>;
   // The misses by `failed` while its channel corrupted packets.
@@ -233,6 +234,7 @@ interface RunReport {
   deadline_ms: number;
   layers: number;
   video_kbps: number;
+  trimmed: { bytes_kept: number } | null;
   budget: number;
   // Of that budget.
   carrier: Spectrum | null;

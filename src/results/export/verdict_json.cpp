@@ -71,13 +71,14 @@ Json group_json(const Scenario& scenario, const Verdict& verdict, std::size_t in
   json["shed"] = shedding_json(verdict.shed[index]);
   json["shed"]["also_lost"] = tally.judged.lost_while_shed;
   json["viewer"] = viewer_json(tally.viewer);
-  if (const auto sources = trace_sources(group.loss); !sources.empty()) json["traces"] = sources;
-  if (!scenario.events.empty()) {
-    json["outside_events"] = counts_json(scenario, tally.outside_events);
-  }
+  json["traces"] = trace_sources(group.loss);
+  json["outside_events"] =
+      scenario.events.empty() ? Json() : counts_json(scenario, tally.outside_events);
+  json["coverage"] = group.coverage;
+  json["outside_coverage"] = nullptr;
   if (group.coverage < 1) {
-    json["coverage"] = group.coverage;
     json["outside_coverage"] = band_json(scenario, tally.rest);
+    if (!scenario.moves.empty()) json["outside_coverage"]["visitors"] = tally.rest.visitors;
     json["outside_coverage"]["viewer"] = viewer_json(tally.rest_viewer);
   }
   return json;
