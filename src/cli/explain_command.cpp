@@ -167,13 +167,12 @@ void dump_layers(const VideoStream& stream, const Replay& replay, const Path& di
   for (std::size_t index = 0; index < kMaxLayers; ++index) {
     const Path file = directory / fmt::format("layer{}.bin", index + 1);
     const Path joined = directory / fmt::format("play{}.obu", index + 1);
+    std::filesystem::remove(file);
+    std::filesystem::remove(joined);
     if (index < replay.account.layers.size() && replay.account.layers[index].verified) {
       write_file(file, as_text(replay.account.layers[index].bytes));
       if (has_av1_layers(stream))
         write_file(joined, as_text(playable_bytes(stream, replay.account, index + 1)));
-    } else {
-      std::filesystem::remove(file);
-      if (has_av1_layers(stream)) std::filesystem::remove(joined);
     }
   }
 }

@@ -39,10 +39,12 @@ std::string run_tool(const std::string& name, const Path& file, Launch launch) {
     return fmt::format("{} failed on {}: {}", name, file.string(), cause);
   };
   // It exits with 0 if only its last writes fail.
-  for (const int lack : {ENOSPC, EDQUOT, EFBIG, EMFILE, ENFILE}) {
+  for (const int lack : {ENOSPC, EDQUOT, EFBIG, EMFILE, ENFILE, ENOMEM, EAGAIN}) {
     const std::string cause = std::generic_category().message(lack);
     if (errors.find(cause) != std::string::npos) throw MachineFailure(failure(cause));
   }
+  constexpr int kNotLoaded = 127;
+  if (ending.exit_status == kNotLoaded) throw MachineFailure(failure(last_line(log.path())));
   if (ending.exit_status != 0) throw BadInput(failure(last_line(log.path())));
   return errors;
 }
@@ -73,33 +75,63 @@ double frame_rate_of(const nlohmann::json& stream) {
   return kUsual;
 }
 
+// A reader goes on past damage, and exits with 0.
+void refuse_damage(const Path& file, const std::string& reader, const std::string& errors) {
+  // As the readers of MP4 and of Matroska say it.
+  for (const char* words : {"partial file", "ended prematurely"}) {
+    if (errors.find(words) != std::string::npos)
+      throw BadInput(file.string() + " is cut short: it ends inside its video");
+  }
+  // MP4's finds each frame by an index, and also complains of chapters and cover art.
+  if (reader.starts_with("mov,")) return;
+  if (errors.find("[" + reader + " @") != std::string::npos)
+    throw BadInput(file.string() + " is damaged: FFmpeg cannot read all of it");
+}
+
+void refuse_several_tracks(const Path& given, const nlohmann::json& streams) {
+  if (streams.size() == 1) return;
+  const Path file = std::filesystem::absolute(given);
+  std::string text =
+      fmt::format("{} has {} video tracks. Part them, and import those you want:", given.string(),
+                  streams.size());
+  for (std::size_t index = 0; index < streams.size(); ++index) {
+    const bool may_be_turned = streams[index].contains("side_data_list") &&
+                               streams[index].value("codec_name", "") != "vp8";
+    const std::string part =
+        fmt::format("{}-{}.{}", file.string(), index + 1, may_be_turned ? "mp4" : "mkv");
+    text += fmt::format("\nffmpeg -i {} -map 0:V:{} -c copy {}", in_single_quotes(file), index,
+                        in_single_quotes(part));
+  }
+  throw BadInput(text);
+}
+
 }  // namespace
 
 VideoTrack probe_video(const Path& file) {
   const MemoryFile answer;
   constexpr const char* kEntries =
       "stream=codec_name,width,height,sample_aspect_ratio,r_frame_rate,avg_frame_rate:"
-      "stream_side_data=rotation:packet=pts_time,size,flags";
+      "stream_side_data=rotation:packet=pts_time,size,flags:format=format_name,start_time";
   const std::string errors =
       run_tool("ffprobe", file,
-               {.arguments = {"-select_streams", "V:0", "-show_entries", kEntries, "-of",
+               {.arguments = {"-select_streams", "V", "-show_entries", kEntries, "-of",
                               "json=compact=1", "-o", ffmpeg_url(answer.path()), ffmpeg_url(file)},
                 .shared = {answer.descriptor()}});
-  // As the readers of MP4 and of Matroska say it.
-  for (const char* words : {"partial file", "ended prematurely"}) {
-    if (errors.find(words) != std::string::npos)
-      throw BadInput(file.string() + " is cut short: it ends inside its video");
-  }
   nlohmann::json found = nlohmann::json::parse(read_file(answer.path()));
+  const nlohmann::json format = found.value("format", nlohmann::json::object());
+  refuse_damage(file, format.value("format_name", ""), errors);
   if (found["streams"].empty() || found["packets"].empty()) {
     throw BadInput(file.string() + " holds no video");
   }
+  refuse_several_tracks(file, found["streams"]);
   const nlohmann::json& stream = found["streams"].front();
   VideoTrack track{.file = file,
                    .codec = stream.value("codec_name", "unknown"),
                    .width = shown_width(stream),
                    .height = stream.value("height", 0U),
                    .frames_per_s = frame_rate_of(stream)};
+  track.has_square_pixels = track.width == stream.value("width", 0U);
+  track.file_start_s = to_number<double>(format.value("start_time", "")).value_or(0);
   for (const nlohmann::json& more : stream.value("side_data_list", nlohmann::json::array()))
     track.degrees = more.value("rotation", track.degrees);
   for (const nlohmann::json& packet : found["packets"]) {

@@ -18,7 +18,7 @@ struct CodedFrame {
   bool is_hidden = false;
 };
 
-// The first video track of a file.
+// The one video track of a file.
 struct VideoTrack {
   Path file;
   std::string codec;
@@ -30,12 +30,15 @@ struct VideoTrack {
   double frames_per_s = 0;
   // By which a player turns the picture, as for a phone that was held upright.
   int degrees = 0;
+  bool has_square_pixels = true;
+  // When the file begins, on its frames' clock. Its sound may come before its first frame.
+  double file_start_s = 0;
   // In the order of decoding. There is at least one.
   std::vector<CodedFrame> frames;
 };
 
 // These throw BadInput with FFmpeg's own last words if it refuses `file`, and MachineFailure if it
-// is not installed, is killed or runs out of room.
+// is not installed, is killed or runs out of room or memory.
 VideoTrack probe_video(const Path& file);
 // Returns how many frames it handed to its output.
 std::size_t run_ffmpeg(const Path& file, std::vector<std::string> arguments);

@@ -4,9 +4,12 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
 
+#include "core/base/parallel.h"
 #include "core/coding/plan.h"
 #include "core/scenario/limits.h"
+#include "core/scenario/load.h"
 #include "core/scenario/source.h"
 #include "core/scenario/wording.h"
 #include "video/av1_layers.h"
@@ -55,14 +58,19 @@ std::optional<std::size_t> first_unsound_piece(const VideoTrack& track, const Pa
                                                std::string_view suffix) {
   const std::vector<std::string> whole = hashes_of_pictures(track.file);
   if (whole.empty()) throw BadInput(track.file.string() + " has no picture that can be decoded");
+  // Each FFmpeg has threads and pictures of its own.
+  constexpr std::size_t kMostAtOnce = 8;
+  std::vector<std::vector<std::string>> pieces(segments);
+  in_parallel(segments, kMostAtOnce, [&](std::size_t segment) {
+    try {
+      pieces[segment] = hashes_of_pictures(piece_in(folder, segment, layer, suffix));
+    } catch (const BadInput&) {
+      pieces[segment].clear();
+    }
+  });
   auto next = whole.begin();
   for (std::size_t segment = 0; segment < segments; ++segment) {
-    std::vector<std::string> own;
-    try {
-      own = hashes_of_pictures(piece_in(folder, segment, layer, suffix));
-    } catch (const BadInput&) {
-      return segment;
-    }
+    const std::vector<std::string>& own = pieces[segment];
     const auto [ours, theirs] = std::mismatch(own.begin(), own.end(), next, whole.end());
     if (own.empty() || ours != own.end()) return segment;
     next = theirs;
@@ -80,14 +88,15 @@ void check_pieces(const std::vector<VideoTrack>& tracks, const Path& folder, std
     unsound.push_back(index);
     fault = fmt::format(
         "segment {} of {} does not play alone as it does in the file. Intra refresh "
-        "does that, and so does trimming without encoding.",
+        "does that.",
         *segment, tracks[index].file.string());
   }
   if (!unsound.empty()) throw BadInput(fault + mending_advice(tracks, segment_ms, unsound));
 }
 
 // The base layer's files hold the whole stream at first. A layer may be missing from some segments.
-void split_pieces(const Path& folder, std::size_t segments) {
+// Returns the number of layers.
+std::size_t split_pieces(const Path& folder, std::size_t segments) {
   const auto piece = [&](std::size_t segment, std::size_t index) {
     return piece_in(folder, segment, index + 1, kAv1LayerSuffix);
   };
@@ -99,6 +108,7 @@ void split_pieces(const Path& folder, std::size_t segments) {
     for (std::size_t index = 0; index < most; ++index)
       write_file(piece(segment, index), as_text(layers[index]));
   }
+  return most;
 }
 
 std::string sizes_csv(const Video& video) {
@@ -111,29 +121,68 @@ std::string sizes_csv(const Video& video) {
 }
 
 // Matroska is leaner than MP4, but FFmpeg 5 does not store in it how to turn the picture.
-std::string_view suffix_for(const std::vector<VideoTrack>& tracks) {
-  if (tracks.size() == 1 && tracks.front().codec == "av1") return kAv1LayerSuffix;
+std::string_view container_for(const std::vector<VideoTrack>& tracks) {
   return std::ranges::any_of(tracks, &VideoTrack::degrees) ? kMp4 : kMatroska;
 }
 
-Scenario write_import(const std::vector<VideoTrack>& tracks,
-                      const std::vector<SegmentStarts>& starts, std::uint32_t segment_ms,
-                      const Path& out) {
-  const std::string_view suffix = suffix_for(tracks);
-  const Path folder = out / "files";
+// Bare OBUs play upright, with square pixels and at an even pace.
+bool needs_container(const VideoTrack& track) {
+  // Half a frame is more than any container's rounding.
+  const auto is_uneven = [&](const CodedFrame& one, const CodedFrame& next) {
+    return std::abs((*next.time_s - *one.time_s) * track.frames_per_s - 1) > 0.5;
+  };
+  return track.degrees != 0 || !track.has_square_pixels ||
+         std::ranges::adjacent_find(track.frames, is_uneven) != track.frames.end();
+}
+
+void cut_tracks(const std::vector<VideoTrack>& tracks, const std::vector<SegmentStarts>& starts,
+                std::uint32_t segment_ms, const Path& folder, std::string_view suffix) {
   make_directory(folder);
-  for (std::size_t index = 0; index < tracks.size(); ++index)
-    cut_track(tracks[index], starts[index], folder, index + 1, suffix);
+  std::vector<std::size_t> misfits;
+  for (std::size_t index = 0; index < tracks.size(); ++index) {
+    try {
+      cut_track(tracks[index], starts[index], folder, index + 1, suffix);
+    } catch (const BadInput&) {
+      if (suffix != kMp4) throw;
+      // This throws too, unless the container was at fault.
+      cut_track(tracks[index], starts[index], folder, index + 1, kMatroska);
+      misfits.push_back(index);
+    }
+  }
+  if (!misfits.empty()) {
+    const VideoTrack& track = tracks[misfits.front()];
+    throw BadInput(fmt::format("a turned picture needs MP4, which cannot hold the {} of {}.{}",
+                               track.codec, track.file.string(),
+                               mending_advice(tracks, segment_ms, misfits)));
+  }
   check_pieces(tracks, folder, starts.front().size(), segment_ms, suffix);
-  if (suffix == kAv1LayerSuffix) split_pieces(folder, starts.front().size());
+}
+
+// Returns how their names end.
+std::string_view write_pieces(const std::vector<VideoTrack>& tracks,
+                              const std::vector<SegmentStarts>& starts, std::uint32_t segment_ms,
+                              const Path& folder) {
+  if (tracks.size() == 1 && tracks.front().codec == "av1") {
+    cut_tracks(tracks, starts, segment_ms, folder, kAv1LayerSuffix);
+    if (split_pieces(folder, starts.front().size()) > 1 || !needs_container(tracks.front()))
+      return kAv1LayerSuffix;
+    std::filesystem::remove_all(folder);
+  }
+  cut_tracks(tracks, starts, segment_ms, folder, container_for(tracks));
+  return container_for(tracks);
+}
+
+void write_import(const std::vector<VideoTrack>& tracks, const std::vector<SegmentStarts>& starts,
+                  std::uint32_t segment_ms, const Path& out) {
+  const Path folder = out / "files";
+  const std::string_view suffix = write_pieces(tracks, starts, segment_ms, folder);
   sync_file_system(folder);
 
-  Scenario written = write_starter_scenario(
+  const Scenario written = write_starter_scenario(
       out / "scenario.toml", {.files = piece_in("files", "{segment}", "{layer}", suffix).string(),
                               .segment_ms = segment_ms,
                               .renditions = tracks.size() > 1});
   write_file(out / "sizes.csv", sizes_csv(written.video));
-  return written;
 }
 
 }  // namespace
@@ -159,10 +208,18 @@ ImportedVideo import_video(const std::vector<Path>& inputs, std::uint32_t segmen
     if (std::filesystem::exists(std::filesystem::symlink_status(path)))
       throw BadInput(path.string() + " exists already; name a new directory");
   }
+  // However an import ends, what it has not finished is here, and the next one clears it away.
+  const Path draft = out / ".unfinished-import";
   try {
-    return {tracks, write_import(tracks, starts, segment_ms, out)};
+    std::filesystem::remove_all(draft);
+    write_import(tracks, starts, segment_ms, draft);
+    for (const Path& path : ours) std::filesystem::rename(draft / path.filename(), path);
+    std::filesystem::remove_all(draft);
+    sync_directory(out);
+    return {tracks, load_scenario({.file = ours.back()}).scenario};
   } catch (...) {
     std::error_code ignored;
+    std::filesystem::remove_all(draft, ignored);
     for (const Path& path : ours) std::filesystem::remove_all(path, ignored);
     throw;
   }

@@ -25,13 +25,17 @@ struct EntryPoint {
   double gap_s = 0;
 };
 
-// Times count from the first frame that is shown.
+// Times count from the first frame that any of the renditions shows.
 struct TrackTimes {
   // The key frames after which no frame is decoded that is shown before them.
   std::vector<EntryPoint> entries;
+  double first_s = 0;
   double last_s = 0;
   double frame_s = 0;
+  // From the start of its file to its first frame.
+  double delay_s = 0;
 
+  bool are_known() const { return !entries.empty() || last_s > 0; }
   double length_s() const { return last_s + frame_s; }
 };
 
@@ -51,14 +55,25 @@ std::string fault_of_clock(const VideoTrack& track) {
   return "";
 }
 
+// A segment would show the frames that the file hides.
+bool is_trimmed(const VideoTrack& track) {
+  return std::ranges::any_of(track.frames, &CodedFrame::is_hidden);
+}
+
 TrackTimes times_of(const VideoTrack& track) {
   if (!fault_of_clock(track).empty()) return {};
   std::vector<double> shown(track.frames.size());
   std::ranges::transform(track.frames, shown.begin(), [](const auto& one) { return *one.time_s; });
-  std::vector<double> sorted = shown;
+  std::vector<double> sorted;
+  for (const CodedFrame& frame : track.frames) {
+    if (!frame.is_hidden) sorted.push_back(*frame.time_s);
+  }
+  if (sorted.empty()) throw BadInput(track.file.string() + " hides all of its frames");
   std::ranges::sort(sorted);
-  TrackTimes times{.last_s = sorted.back() - sorted.front()};
-  times.frame_s = times.last_s / std::max(static_cast<double>(shown.size()) - 1, 1.0);
+  TrackTimes times{.last_s = sorted.back() - sorted.front(),
+                   .delay_s = sorted.front() - track.file_start_s};
+  times.frame_s = times.last_s / std::max(static_cast<double>(sorted.size()) - 1, 1.0);
+  if (is_trimmed(track)) return times;
   double earliest = std::numeric_limits<double>::infinity();
   for (std::size_t index = shown.size(); index-- > 0;) {
     if (track.frames[index].is_key && shown[index] <= earliest) {
@@ -70,6 +85,26 @@ TrackTimes times_of(const VideoTrack& track) {
   }
   std::ranges::reverse(times.entries);
   return times;
+}
+
+// Where video begins after its sound, one transcoder fills the gap and another drops it. Renditions
+// end together, which tells whether they share their files' starts or their first frames.
+std::vector<TrackTimes> times_in_step(std::span<const VideoTrack> tracks) {
+  std::vector<TrackTimes> by_frames(tracks.size());
+  std::ranges::transform(tracks, by_frames.begin(), times_of);
+  const double least_s = std::ranges::min_element(by_frames, {}, &TrackTimes::delay_s)->delay_s;
+  std::vector<TrackTimes> by_files = by_frames;
+  for (TrackTimes& times : by_files) {
+    if (times.delay_s - least_s <= times.frame_s + kRoundingS) continue;
+    times.first_s = times.delay_s - least_s;
+    times.last_s += times.first_s;
+    for (EntryPoint& entry : times.entries) entry.time_s += times.first_s;
+  }
+  const auto ends_apart_s = [](const std::vector<TrackTimes>& all) {
+    const auto [first, last] = std::ranges::minmax_element(all, {}, &TrackTimes::length_s);
+    return last->length_s() - first->length_s();
+  };
+  return ends_apart_s(by_files) < ends_apart_s(by_frames) ? by_files : by_frames;
 }
 
 struct SegmentCuts {
@@ -86,7 +121,7 @@ double slack_between(const EntryPoint& one, const EntryPoint& other, double segm
 // Each segment is as long as it should be, to a frame. Of several such cuts this takes the first
 // that is not early by the clock.
 SegmentCuts cuts_of(const TrackTimes& times, double segment_s) {
-  if (times.entries.empty() || times.entries.front().frame != 0) return {};
+  if (times.entries.empty() || times.entries.front().frame != 0 || times.first_s > 0) return {};
   SegmentCuts cuts;
   for (auto next = times.entries.begin(); next != times.entries.end();) {
     const EntryPoint start = cuts.starts.emplace_back(*next);
@@ -122,6 +157,8 @@ class Cutting {
       const std::string file = tracks_[track].file.string();
       if (const std::string fault = fault_of_clock(tracks_[track]); !fault.empty())
         return fmt::format("{} {}.", file, fault);
+      if (is_trimmed(tracks_[track]))
+        return file + " was trimmed without encoding, and still holds the frames that it hides.";
       const std::size_t segment = cuts_[track].starts.size();
       return fmt::format("{} has no key frame of a closed GOP at {:g} s, where segment {} begins.",
                          file, static_cast<double>(segment) * segment_s_, segment);
@@ -173,7 +210,7 @@ class Cutting {
 void check_lengths(std::span<const VideoTrack> tracks, std::span<const TrackTimes> times,
                    double segment_s) {
   const auto [shortest, longest] = std::ranges::minmax_element(times, {}, &TrackTimes::length_s);
-  if (shortest->entries.empty() || longest->last_s < shortest->length_s() + segment_s / 4) return;
+  if (!shortest->are_known() || longest->last_s < shortest->length_s() + segment_s / 4) return;
   throw BadInput(
       fmt::format("{} lasts {:g} s and {} lasts {:g} s, but renditions must be equally long",
                   tracks[shortest - times.begin()].file.string(), shortest->length_s(),
@@ -200,7 +237,7 @@ std::string other_length_text(std::span<const VideoTrack> tracks,
 
 // A steady frame rate gives each segment a frame to begin with, and H.264 needs even sides.
 std::string mending_command(const VideoTrack& track, const TrackTimes& times, double segment_s) {
-  const double length_s = times.entries.empty()
+  const double length_s = !times.are_known()
                               ? static_cast<double>(track.frames.size()) / track.frames_per_s
                               : times.length_s();
   const double kbps = 8e-3 * static_cast<double>(track.bytes) / std::max(length_s, segment_s);
@@ -208,14 +245,23 @@ std::string mending_command(const VideoTrack& track, const TrackTimes& times, do
   const Path name = file.extension() == ".mp4" ? file.stem() : file.filename();
   // `fps` drops each frame whose time goes back, so such a frame is put just after the one before.
   const std::string clock = fmt::format(
-      R"(if(N\,PREV_OUTPTS+if(gt(PTS\,PREV_INPTS)\,PTS-PREV_INPTS\,round(1/{:.9g}/TB))))",
-      track.frames_per_s);
+      R"(if(N\,PREV_OUTPTS+if(gt(PTS\,PREV_INPTS)\,PTS-PREV_INPTS\,round(1/{:.9g}/TB))\,{:.6f}/TB))",
+      track.frames_per_s, times.first_s);
+  // AV1's decoder hands out hidden frames too.
+  const std::string trim =
+      is_trimmed(track)
+          ? fmt::format("trim={:.6f}:{:.6f},", times.delay_s - times.frame_s / 2 + kRoundingS,
+                        times.delay_s + times.length_s() - times.first_s - kRoundingS)
+          : "";
+  // Filters that were built anew for another size of picture would begin again at time 0.
   return fmt::format(
-      "ffmpeg -i {} -map 0:V:0 -vf 'setpts={},fps={:.9g},pad=ceil(iw/2)*2:ceil(ih/2)*2' "
+      "ffmpeg -reinit_filter 0 -i {} -map 0:V:0 "
+      "-vf 'scale,{}setpts={},fps={:.9g}:start_time=0,pad=ceil(iw/2)*2:ceil(ih/2)*2' "
       "-c:v libx264 -b:v {:.0f}k -forced-idr 1 -force_key_frames 'expr:gte(t+0.0001,n_forced*{})' "
       "{}",
-      in_single_quotes(file), clock, std::max(track.frames_per_s, 1 / segment_s), std::ceil(kbps),
-      segment_s, in_single_quotes(file.parent_path() / (name.string() + "-keyed.mp4")));
+      in_single_quotes(file), trim, clock, std::max(track.frames_per_s, 1 / segment_s),
+      std::ceil(kbps), segment_s,
+      in_single_quotes(file.parent_path() / (name.string() + "-keyed.mp4")));
 }
 
 }  // namespace
@@ -223,11 +269,9 @@ std::string mending_command(const VideoTrack& track, const TrackTimes& times, do
 std::string mending_advice(std::span<const VideoTrack> tracks, std::uint32_t segment_ms,
                            std::span<const std::size_t> unsound) {
   const double segment_s = segment_ms / 1000.0;
-  std::vector<TrackTimes> times(tracks.size());
-  std::ranges::transform(tracks, times.begin(), times_of);
+  const std::vector<TrackTimes> times = times_in_step(tracks);
   for (const VideoTrack& track : tracks) {
-    if (!fault_of_clock(track).empty() &&
-        std::ranges::any_of(track.frames, &CodedFrame::is_hidden)) {
+    if (!fault_of_clock(track).empty() && is_trimmed(track)) {
       return fmt::format(
           " FFmpeg skips the frames of {} that overlap, so no command can mend it. Join the pieces "
           "of one recording in order, and whole recordings with FFmpeg's concat demuxer.",
@@ -249,8 +293,7 @@ std::string mending_advice(std::span<const VideoTrack> tracks, std::uint32_t seg
 std::vector<SegmentStarts> segment_starts(std::span<const VideoTrack> tracks,
                                           std::uint32_t segment_ms) {
   const double segment_s = segment_ms / 1000.0;
-  std::vector<TrackTimes> times(tracks.size());
-  std::ranges::transform(tracks, times.begin(), times_of);
+  const std::vector<TrackTimes> times = times_in_step(tracks);
   check_lengths(tracks, times, segment_s);
   const Cutting cutting(tracks, times, segment_s);
   if (std::string text = cutting.fault(); !text.empty()) {

@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "core/scenario/source.h"
+#include "results/outcomes/outcome_reader.h"
 #include "study/simulation/replay.h"
 #include "video/av1_layers.h"
 #include "video/ffmpeg.h"
@@ -77,10 +78,16 @@ class ScreenRecorder {
 
   void finish(const Path& file) const {
     const Path list = folder_.file("list.txt");
-    const Path whole = folder_.file("whole" + file.extension().string());
+    const Path output = folder_.file("output");
+    const Path whole = output / ("whole" + file.extension().string());
+    make_directory(output);
     write_file(list, list_);
     run_ffmpeg(file, {"-f", "concat", "-safe", "0", "-i", ffmpeg_url(list), "-c", "copy",
                       ffmpeg_url(whole)});
+    if (std::distance(std::filesystem::directory_iterator(output), {}) > 1) {
+      throw BadInput(file.string() +
+                     " would be several files; --out needs a name such as seat.mp4");
+    }
     if (const std::size_t found = frames_found_in(whole); found != frames_encoded_) {
       throw MachineFailure(fmt::format("cannot write {}: {} of {} frames reached the disk",
                                        file.string(), found, frames_encoded_));
@@ -115,10 +122,15 @@ class ScreenRecorder {
   std::uint32_t segments_ = 0;
 };
 
+std::uint32_t recorded_layer(const RunDirectory& run, std::uint32_t phone, std::uint32_t segment) {
+  const std::optional<Outcome> outcome =
+      OutcomeReader(run).read(segment).at(run.settings().assignment().seat_of(phone));
+  return outcome && outcome->absent == Absence::kPresent ? outcome->layer : 0;
+}
+
 // A replay has no deadline and no absence, so the run's record limits it.
-std::uint32_t layer_on_screen(const Replay& replayed) {
-  if (!replayed.recorded || replayed.recorded->absent != Absence::kPresent) return 0;
-  const std::uint32_t layer = std::min(replayed.recorded->layer, replayed.account.outcome.layer);
+std::uint32_t layer_on_screen(const Replay& replayed, std::uint32_t recorded) {
+  const auto layer = std::min<std::uint32_t>(recorded, replayed.account.outcome.layer);
   return layer > 0 && replayed.account.layers[layer - 1].verified ? layer : 0;
 }
 
@@ -139,8 +151,8 @@ std::vector<std::uint32_t> record_screen(const RunDirectory& run, std::uint32_t 
                                          const Path& file, const Progress& progress) {
   constexpr std::string_view kTask = "encoding";
   const Scenario& scenario = run.settings().scenario;
-  // replay() refuses a phone that is not there.
-  const Group& group = scenario.groups[scenario.group_of(std::min(phone, scenario.phones() - 1))];
+  require_below(phone, scenario.phones(), "phone");
+  const Group& group = scenario.groups[scenario.group_of(phone)];
   const VideoStream& stream = scenario.video.streams[group.stream];
   if (stream.files.empty() ||
       !(scenario.ladder_of(group).layers() == 1 || stream.renditions || has_av1_layers(stream))) {
@@ -152,8 +164,10 @@ std::vector<std::uint32_t> record_screen(const RunDirectory& run, std::uint32_t 
   std::vector<std::uint32_t> layers(scenario.segments);
   for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
     progress(kTask, segment, scenario.segments);
-    const Replay replayed = replay(run, phone, segment);
-    layers[segment] = layer_on_screen(replayed);
+    // A segment that never went on air has no plan to replay.
+    const std::uint32_t recorded = recorded_layer(run, phone, segment);
+    const Replay replayed = recorded > 0 ? replay(run, phone, segment) : Replay();
+    layers[segment] = layer_on_screen(replayed, recorded);
     if (layers[segment] == 0) {
       recorder.add_black();
     } else {

@@ -4,10 +4,12 @@ import csv
 import re
 import shlex
 import shutil
+import signal
 import struct
 import subprocess
 from itertools import accumulate, pairwise
 from pathlib import Path
+from time import sleep
 
 import pytest
 
@@ -148,11 +150,7 @@ def test_files_with_sound_at_29_97_keep_every_frame(
 
 
 def test_an_upright_video_stays_upright(layercast: Program, tmp_path: Path) -> None:
-    video, seat = tmp_path / "upright.mp4", tmp_path / "seat.mp4"
-    plain = clip(tmp_path / "a.mp4").read_bytes()
-    # The track header's matrix, for a quarter turn. FFmpeg's option for it differs by version.
-    at = plain.rindex(b"tkhd") + 44
-    video.write_bytes(plain[:at] + struct.pack(">5i", 0, 65536, 0, -65536, 0) + plain[at + 20 :])
+    video, seat = turned(clip(tmp_path / "upright.mp4")), tmp_path / "seat.mp4"
     scenario = layercast.json("import", video, "--out", tmp_path / "out")["scenario"]
     layercast("simulate", scenario, "--out", tmp_path / "run")
     layercast("watch", tmp_path / "run", "--phone", 0, "--out", seat)
@@ -164,7 +162,7 @@ def mended(refusal: str) -> dict[str, str]:
     commands = [line for line in refusal.splitlines() if line.startswith("ffmpeg ")]
     for command in commands:
         subprocess.run(command, shell=True, check=True, stdin=subprocess.DEVNULL)
-    return {words[2]: words[-1] for words in map(shlex.split, commands)}
+    return {words[words.index("-i") + 1]: words[-1] for words in map(shlex.split, commands)}
 
 
 def test_both_remedies_fit_all_renditions_at_once(layercast: Program, tmp_path: Path) -> None:
@@ -302,3 +300,165 @@ def test_watch_leaves_no_stump_on_a_full_disk(layercast: Program, tmp_path: Path
     )
     command = ["unshare", "-rm", "sh", "-c", script, str(layercast.path)]
     assert subprocess.check_output(command, cwd=tmp_path, text=True) == "4\n"
+
+
+AV1 = "libaom-av1 -usage realtime -cpu-used 8"
+
+
+def simulated(layercast: Program, video: Path) -> Path:
+    """A run in which every phone gets all of it."""
+    out = video.with_suffix("")
+    scenario = layercast.json("import", video, "--out", out)["scenario"]
+    layercast("simulate", scenario, "--phones", 4, "--set", "group.*.loss=0", "--out", out / "run")
+    return out / "run"
+
+
+def frames_after_mending(layercast: Program, *videos: Path) -> list[int]:
+    """In each piece, by segment and then by rendition."""
+    out = videos[0].with_name("out")
+    new = mended(layercast("import", *videos, "--out", out, status=2).stderr)
+    layercast("import", *(new.get(str(video), video) for video in videos), "--out", out)
+    return [len(times(piece)) for piece in sorted((out / "files").iterdir())]
+
+
+def turned(video: Path) -> Path:
+    plain = video.read_bytes()
+    # The track header's matrix, for a quarter turn. FFmpeg's option for it differs by version.
+    at = plain.rindex(b"tkhd") + 44
+    video.write_bytes(plain[:at] + struct.pack(">5i", 0, 65536, 0, -65536, 0) + plain[at + 20 :])
+    return video
+
+
+def test_mending_keeps_frames_whose_size_changes(layercast: Program, tmp_path: Path) -> None:
+    for width in (64, 128):
+        clip(tmp_path / f"{width}.ivf", "libvpx", width, gop=100, seconds=2)
+    (tmp_path / "list.txt").write_text("file 64.ivf\nfile 128.ivf\nfile 64.ivf\n")
+    ffmpeg("-f", "concat", "-i", tmp_path / "list.txt", "-c", "copy", tmp_path / "call.webm")
+    assert frames_after_mending(layercast, tmp_path / "call.webm") == [FPS] * 6
+
+
+@pytest.mark.parametrize("codec", [H264, AV1], ids=["h264", "av1"])
+def test_trimmed_frames_stay_off_air(layercast: Program, tmp_path: Path, codec: str) -> None:
+    ffmpeg("-ss", 1.4, "-i", clip(tmp_path / "a.mp4", codec), "-c", "copy", tmp_path / "cut.mp4")
+    assert frames_after_mending(layercast, tmp_path / "cut.mp4") == [10, 6]
+
+
+@pytest.mark.parametrize("late", [2, 5])
+def test_video_after_its_sound_stays_in_step(layercast: Program, tmp_path: Path, late: int) -> None:
+    silent, high, low = clip(tmp_path / "a.mp4", seconds=2), tmp_path / "b.mp4", tmp_path / "c.mp4"
+    ffmpeg("-itsoffset", late / FPS, "-i", silent, *"-f lavfi -i sine=d=2 -c:v copy".split(), high)
+    ffmpeg("-i", high, "-c:v", *H264.split(), "-g", FPS, "-fps_mode", "cfr", low)
+    assert frames_after_mending(layercast, low, high) == [FPS] * 4 + [late] * 2
+    assert layercast.json("import", silent, high, "--out", tmp_path / "no gap")["segments"] == 2
+
+
+def test_a_hole_in_a_webm_is_refused(layercast: Program, tmp_path: Path) -> None:
+    video = clip(tmp_path / "a.webm", "libvpx", width=256)
+    data = video.read_bytes()
+    at = len(data) * 2 // 5
+    video.write_bytes(data[:at] + bytes(8192) + data[at + 8192 :])
+    assert "damaged" in layercast("import", video, "--out", tmp_path / "out", status=2).stderr
+
+
+def test_several_tracks_are_parted(layercast: Program, tmp_path: Path) -> None:
+    low, high = (clip(tmp_path / f"{width}.mp4", width=width) for width in (64, 128))
+    ffmpeg("-i", low, "-i", high, "-map", 0, "-map", 1, "-c", "copy", tmp_path / "both.mp4")
+    mended(layercast("import", tmp_path / "both.mp4", "--out", tmp_path / "out", status=2).stderr)
+    parts = sorted(tmp_path.glob("both.mp4-*"))
+    assert list(map(pictures, parts)) == [pictures(low), pictures(high)]
+    assert layercast.json("import", *parts, "--out", tmp_path / "out")["renditions"]
+
+
+def test_av1_keeps_its_shape_and_pace(layercast: Program, tmp_path: Path) -> None:
+    uneven = f"{AV1} -vf select='lt(mod(n,10),4)+eq(mod(n,10),9)' -fps_mode vfr {EACH_SECOND}"
+    for video, shape in (
+        (turned(clip(tmp_path / "upright.mp4", AV1, seconds=1)), [64, 128]),
+        (clip(tmp_path / "wide.mp4", f"{AV1} -vf setsar=3/2", seconds=1), [192, 64]),
+        (clip(tmp_path / "uneven.mp4", uneven, seconds=2), [128, 64]),
+    ):
+        seat = video.with_suffix(".seat.mp4")
+        layercast("watch", simulated(layercast, video), "--phone", 0, "--out", seat)
+        assert probed(seat, "stream=width,height") == shape
+        assert times(seat) == pytest.approx(times(video), abs=0.002)
+
+
+def test_an_interrupted_import_leaves_no_draft(layercast: Program, tmp_path: Path) -> None:
+    video, out = clip(tmp_path / "a.mp4"), tmp_path / "out"
+    with subprocess.Popen([layercast.path, "import", video, "--out", out]) as command:
+        while command.poll() is None and not any(tmp_path.glob("out/*")):
+            sleep(0.001)
+        command.send_signal(signal.SIGKILL)
+    if not (out / "scenario.toml").exists():
+        layercast("import", video, "--out", out)
+    assert sorted(file.name for file in out.iterdir()) == ["files", "scenario.toml", "sizes.csv"]
+
+
+def test_a_dump_leaves_nothing_of_the_last(layercast: Program, tmp_path: Path) -> None:
+    for name, codec in (("a.mp4", AV1), ("b.mp4", H264)):
+        run = simulated(layercast, clip(tmp_path / name, codec, seconds=1))
+        layercast("explain", run, "--phone", 0, "--segment", 0, "--dump", tmp_path / "dump")
+    assert [file.name for file in (tmp_path / "dump").iterdir()] == ["layer1.bin"]
+
+
+@pytest.mark.needs(cores=2, faults=True)
+def test_a_segment_with_no_plan_is_black(layercast: Program, tmp_path: Path) -> None:
+    video, run = clip(tmp_path / "a.mp4", seconds=12), tmp_path / "run"
+    scenario = layercast.json("import", video, "--out", tmp_path / "out")["scenario"]
+    faults = ",".join(f'{{at_s=1,action="kill",node="store-{n}",for_s=7}}' for n in (1, 2))
+    settings = ("plan_ahead=3", "spread_ms=400", "budget=220", f"fault=[{faults}]")
+    options = [word for setting in settings for word in ("--set", setting)]
+    layercast("run", scenario, "--phones", 8, *options, "--out", run, status=1)
+    assert "no plan" in layercast("explain", run, "--phone", 0, "--segment", 7, status=2).stderr
+    layers = layercast.json("watch", run, "--phone", 0, "--out", tmp_path / "seat.mp4")["layers"]
+    assert layers[7] == 0 and 1 in layers and len(times(tmp_path / "seat.mp4")) == 12 * FPS
+
+
+def test_watch_refuses_a_playlist(layercast: Program, tmp_path: Path) -> None:
+    run = simulated(layercast, clip(tmp_path / "a.mp4", seconds=1))
+    for name in ("seat.m3u8", "seat.mpd"):
+        told = layercast("watch", run, "--phone", 0, "--out", tmp_path / name, status=2).stderr
+        assert "several files" in told and not any(tmp_path.glob("seat*"))
+
+
+def test_vp8_beside_an_upright_video_is_mended(layercast: Program, tmp_path: Path) -> None:
+    videos = turned(clip(tmp_path / "a.mp4")), clip(tmp_path / "b.webm", "libvpx -keyint_min 10")
+    assert frames_after_mending(layercast, *videos) == [FPS] * 6
+
+
+def test_want_of_memory_is_not_blamed_on_the_video(layercast: Program, tmp_path: Path) -> None:
+    """FFmpeg's libraries alone take more than its limit here."""
+    limited = tmp_path / "ffprobe"
+    limited.write_text(f'#!/bin/sh\nulimit -v 20000\nexec {shutil.which("ffprobe")} "$@"\n')
+    limited.chmod(0o755)
+    command = map(str, [layercast.path, "import", clip(tmp_path / "a.mp4"), "--out", tmp_path])
+    assert subprocess.run(["env", f"PATH={tmp_path}", *command]).returncode == 4
+
+
+def test_an_encrypted_video_is_refused(layercast: Program, tmp_path: Path) -> None:
+    keys = f"-encryption_key {'1' * 32} -encryption_kid {'2' * 32}"
+    video = clip(tmp_path / "a.mp4", f"{H264} -encryption_scheme cenc-aes-ctr {keys}")
+    assert video.name in layercast("import", video, "--out", tmp_path / "out", status=2).stderr
+
+
+def test_av1_with_a_packet_for_each_layer_is_refused(layercast: Program, tmp_path: Path) -> None:
+    encoder = layercast.path.with_name("scalable_av1")
+    if not encoder.exists():
+        pytest.skip("needs the package libaom-dev")
+    raw = clip(tmp_path / "a.yuv", "rawvideo", width=256, seconds=2)
+    stream = subprocess.check_output([encoder], input=raw.read_bytes())
+    packets: list[bytes] = []
+    begin = at = 0
+    while at < len(stream):
+        is_frame, size, shift = stream[at] >> 3 == 6, 0, 0
+        at += 2 if stream[at] & 4 else 1
+        while shift == 0 or stream[at - 1] > 127:
+            size, shift, at = size | (stream[at] & 127) << shift, shift + 7, at + 1
+        at += size
+        if is_frame:
+            packets.append(struct.pack("<IQ", at - begin, len(packets) // 3) + stream[begin:at])
+            begin = at
+    head = struct.pack("<4s2H4s2H4I", b"DKIF", 0, 32, b"AV01", 256, 128, FPS, 1, len(packets), 0)
+    (tmp_path / "a.ivf").write_bytes(head + b"".join(packets))
+    ffmpeg("-i", tmp_path / "a.ivf", "-c", "copy", tmp_path / "a.webm")
+    told = layercast("import", tmp_path / "a.webm", "--out", tmp_path / "out", status=2).stderr
+    assert "does not play alone" in told

@@ -64,7 +64,7 @@ TEST(KeyFrames, ARefusalNamesThePlaceAndBothRemedies) {
   const std::string refusal = refusal_of(track_with(150, 25, 50));
   EXPECT_THAT(refusal, HasSubstr("at 1 s, where segment 1 begins"));
   EXPECT_THAT(refusal, HasSubstr("--segment-ms 2000"));
-  EXPECT_THAT(refusal, HasSubstr("ffmpeg -i '/clips/it'\\''s.mp4' -map"));
+  EXPECT_THAT(refusal, HasSubstr("ffmpeg -reinit_filter 0 -i '/clips/it'\\''s.mp4' -map"));
 }
 
 TEST(KeyFrames, AGopOfNearlyTheRightLengthIsRefused) {

@@ -13,12 +13,6 @@
 namespace layercast::inline simulation {
 namespace {
 
-void require_below(std::uint32_t number, std::uint32_t count, const char* noun) {
-  if (number < count) return;
-  throw BadInput(
-      fmt::format("there is no {0} {1}: this run's {0}s are 0 to {2}", noun, number, count - 1));
-}
-
 RangeSet slots_where(const Scenario& scenario, const auto& holds) {
   RangeSet slots;
   for (std::uint32_t slot = 0; slot < scenario.budget; ++slot) {
@@ -92,6 +86,12 @@ bool had_more_slots(Outcome recorded, Outcome replayed) {
 }
 
 }  // namespace
+
+void require_below(std::uint32_t number, std::uint32_t count, const char* noun) {
+  if (number < count) return;
+  throw BadInput(
+      fmt::format("there is no {0} {1}: this run's {0}s are 0 to {2}", noun, number, count - 1));
+}
 
 Replay replay(const RunDirectory& run, std::uint32_t phone, std::uint32_t segment) {
   const Scenario& scenario = run.settings().scenario;

@@ -33,6 +33,9 @@ struct Replay {
   PhoneAccount account;
 };
 
+// Throws BadInput unless a run with `count` phones or segments has that one.
+void require_below(std::uint32_t number, std::uint32_t count, const char* noun);
+
 // Under the stored plan. Throws BadInput if the run has no such phone or segment, if no plan is
 // stored for it, or if the video's files have changed since.
 Replay replay(const RunDirectory& run, std::uint32_t phone, std::uint32_t segment);
