@@ -5,7 +5,7 @@ Found by: an independent tester, a model.
 
 ## How it showed
 
-A verdict's group lacked `coverage`, `traces`, `outside_coverage` and `outside_events`.
+A verdict's group lacked `coverage`, `traces`, `outside_coverage` and `outside_events`, and a plan lacked five fields.
 
 ## Cause
 

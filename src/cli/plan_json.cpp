@@ -182,6 +182,9 @@ void print_plan_json(const PlanReport& report) {
     if (row.name == (scenario.video.has_only_renditions() ? "layered" : "simulcast"))
       json["simulcast_wins_at_overhead"] = or_null(row.wins_at_overhead);
   }
+  for (const char* key : {"cheaper_decoding", "best_single_mode", "with_bursts", "would_fit"})
+    json.emplace(key, nullptr);
+  for (Json& layer : json["layers"]) layer.emplace("seat_share", nullptr);
   json["schedule"] = schedule_over_span(scenario.timeline(), report.shown.allocation);
   fmt::print("{}\n", json_text(json));
 }

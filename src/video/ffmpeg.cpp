@@ -157,18 +157,25 @@ std::size_t run_ffmpeg(const Path& file, std::vector<std::string> arguments) {
   return frames;
 }
 
-std::vector<std::string> hashes_of_pictures(const Path& file) {
-  const MemoryFile answer;
-  run_tool(
-      "ffmpeg", file,
-      {.arguments = {"-nostdin", "-y", "-noautorotate", "-i", ffmpeg_url(file), "-map", "0:V:0",
-                     "-fps_mode", "passthrough", "-autoscale", "0", "-pix_fmt", "yuv420p", "-f",
-                     "framehash", "-hash", "murmur3", ffmpeg_url(answer.path())},
-       .shared = {answer.descriptor()}});
-  std::vector<std::string> hashes;
-  std::istringstream lines(read_file(answer.path()));
-  for (std::string line; std::getline(lines, line);) {
-    if (!line.starts_with('#')) hashes.push_back(line.substr(line.rfind(',') + 1));
+std::vector<PictureHashes> hashes_of_pictures(const std::vector<Path>& files) {
+  const std::vector<MemoryFile> answers(files.size());
+  Launch launch{.arguments = {"-nostdin", "-y"}};
+  std::vector<std::string>& words = launch.arguments;
+  for (const Path& file : files)
+    words.insert(words.end(), {"-noautorotate", "-i", ffmpeg_url(file)});
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    words.insert(words.end(), {"-map", fmt::format("{}:V:0", index), "-fps_mode", "passthrough",
+                               "-autoscale", "0", "-pix_fmt", "yuv420p", "-f", "framehash", "-hash",
+                               "murmur3", ffmpeg_url(answers[index].path())});
+    launch.shared.push_back(answers[index].descriptor());
+  }
+  run_tool("ffmpeg", files.front(), launch);
+  std::vector<PictureHashes> hashes(files.size());
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    std::istringstream lines(read_file(answers[index].path()));
+    for (std::string line; std::getline(lines, line);) {
+      if (!line.starts_with('#')) hashes[index].push_back(line.substr(line.rfind(',') + 1));
+    }
   }
   return hashes;
 }

@@ -42,8 +42,10 @@ struct VideoTrack {
 VideoTrack probe_video(const Path& file);
 // Returns how many frames it handed to its output.
 std::size_t run_ffmpeg(const Path& file, std::vector<std::string> arguments);
-// A hash of each picture that a player gets from the file alone, in the order of showing.
-std::vector<std::string> hashes_of_pictures(const Path& file);
+// A hash of each picture that a player gets from a file alone, in the order of showing.
+using PictureHashes = std::vector<std::string>;
+// For each file. They share one start of FFmpeg, but no decoder.
+std::vector<PictureHashes> hashes_of_pictures(const std::vector<Path>& files);
 
 // A name that FFmpeg cannot take for an option or a protocol.
 std::string ffmpeg_url(const Path& file);

@@ -52,25 +52,44 @@ void cut_track(const VideoTrack& track, SegmentStarts starts, const Path& folder
   }
 }
 
+// A piece that FFmpeg refuses has none.
+std::vector<PictureHashes> pictures_of_pieces(const std::vector<Path>& pieces) {
+  try {
+    return hashes_of_pictures(pieces);
+  } catch (const BadInput&) {
+    std::vector<PictureHashes> each(pieces.size());
+    for (std::size_t index = 0; index < pieces.size(); ++index) {
+      try {
+        each[index] = hashes_of_pictures({pieces[index]}).front();
+      } catch (const BadInput&) {
+        each[index].clear();
+      }
+    }
+    return each;
+  }
+}
+
 // A frame may be marked as a key, and yet need those before it. Only a decoder can tell.
 std::optional<std::size_t> first_unsound_piece(const VideoTrack& track, const Path& folder,
                                                std::size_t segments, std::size_t layer,
                                                std::string_view suffix) {
-  const std::vector<std::string> whole = hashes_of_pictures(track.file);
+  const PictureHashes whole = hashes_of_pictures({track.file}).front();
   if (whole.empty()) throw BadInput(track.file.string() + " has no picture that can be decoded");
-  // Each FFmpeg has threads and pictures of its own.
-  constexpr std::size_t kMostAtOnce = 8;
-  std::vector<std::vector<std::string>> pieces(segments);
-  in_parallel(segments, kMostAtOnce, [&](std::size_t segment) {
-    try {
-      pieces[segment] = hashes_of_pictures(piece_in(folder, segment, layer, suffix));
-    } catch (const BadInput&) {
-      pieces[segment].clear();
-    }
+  // Starting FFmpeg costs more than decoding a small piece, but each decoder holds its pictures.
+  constexpr std::size_t kMostAtOnce = 4;
+  constexpr std::size_t kPixelsInBatch = std::size_t{3840} * 2160;
+  const std::size_t pixels = std::max<std::size_t>(std::size_t{track.width} * track.height, 1);
+  const auto size = std::clamp<std::size_t>(kPixelsInBatch / pixels, 1, 8);
+  std::vector<std::vector<PictureHashes>> batches((segments + size - 1) / size);
+  in_parallel(batches.size(), kMostAtOnce, [&](std::size_t batch) {
+    std::vector<Path> pieces;
+    for (std::size_t segment = batch * size; segment < segments && pieces.size() < size; ++segment)
+      pieces.push_back(piece_in(folder, segment, layer, suffix));
+    batches[batch] = pictures_of_pieces(pieces);
   });
   auto next = whole.begin();
   for (std::size_t segment = 0; segment < segments; ++segment) {
-    const std::vector<std::string>& own = pieces[segment];
+    const PictureHashes& own = batches[segment / size][segment % size];
     const auto [ours, theirs] = std::mismatch(own.begin(), own.end(), next, whole.end());
     if (own.empty() || ours != own.end()) return segment;
     next = theirs;

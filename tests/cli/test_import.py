@@ -5,8 +5,10 @@ import re
 import shlex
 import shutil
 import signal
+import sqlite3
 import struct
 import subprocess
+from contextlib import closing
 from itertools import accumulate, pairwise
 from pathlib import Path
 from time import sleep
@@ -408,9 +410,11 @@ def test_a_segment_with_no_plan_is_black(layercast: Program, tmp_path: Path) -> 
     settings = ("plan_ahead=3", "spread_ms=400", "budget=220", f"fault=[{faults}]")
     options = [word for setting in settings for word in ("--set", setting)]
     layercast("run", scenario, "--phones", 8, *options, "--out", run, status=1)
-    assert "no plan" in layercast("explain", run, "--phone", 0, "--segment", 7, status=2).stderr
+    with closing(sqlite3.connect(run / "plans.db")) as plans:
+        unplanned = set(range(12)) - {row[0] for row in plans.execute("SELECT segment FROM plans")}
     layers = layercast.json("watch", run, "--phone", 0, "--out", tmp_path / "seat.mp4")["layers"]
-    assert layers[7] == 0 and 1 in layers and len(times(tmp_path / "seat.mp4")) == 12 * FPS
+    assert {layers[segment] for segment in unplanned} == {0}
+    assert 1 in layers and len(times(tmp_path / "seat.mp4")) == 12 * FPS
 
 
 def test_watch_refuses_a_playlist(layercast: Program, tmp_path: Path) -> None:

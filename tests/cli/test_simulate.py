@@ -146,3 +146,6 @@ def test_a_figure_that_does_not_apply_is_null(layercast: Program, tmp_path: Path
     group = layercast.json("simulate", scenario, "--out", tmp_path / "run")["groups"][0]
     keys = ("coverage", "traces", "outside_coverage", "outside_events")
     assert [group[key] for key in keys] == [1, [], None, None]
+    plan = layercast.json("plan", scenario)
+    assert plan["best_single_mode"] is plan["with_bursts"] is plan["would_fit"] is None
+    assert plan["layers"][0]["seat_share"] is None
