@@ -27,7 +27,7 @@ def test_the_towers_count_the_air_time_that_was_lost_while_both_were_down():
 def test_a_fetch_of_a_run_that_was_stopped_late_waits_briefly():
     """Its last segment already has a plan. With --control, it has none."""
     cluster = small_cluster(2, FOUR_PHONES).start().serving()
-    run = cluster.run("match", "--segments=30", "--wait=1", *sets(plan_ahead=6 if CONTROL else 30))
+    run = cluster.run("match", "--segments=30", *sets(plan_ahead=6 if CONTROL else 30))
     run.on_air().at(2)
     run.kill()
     call("stop", cluster.path)
