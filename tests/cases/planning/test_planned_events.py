@@ -3,7 +3,7 @@
 import random
 
 from cases.harness.case import conclude
-from cases.harness.claims import layercast, write_trace
+from cases.harness.claims import judge, layercast, write_trace
 from cases.marks import case
 from cases.planning.scenarios import TWO_MODES, at_min_budget, event, group, move, scenario, sizes
 
@@ -42,12 +42,16 @@ def test_risk_sees_a_late_move_within_a_planned_event():
     conclude(min(risks) > max(risks) / 2, f"the risks are {risks}")
 
 
+def trace_with_an_outage():
+    draw = random.Random(1)
+    write_trace("walk.txt", [draw.random() < 0.05 or 4000 <= at < 4030 for at in range(8000)])
+    return {"file": "walk.txt", "format": "1-is-lost", "interval_ms": 50}
+
+
 @case("T716")
 def test_the_worst_start_in_the_traces_of_events_keeps_its_bound():
     """Four events replay a trace with one outage, and a phone may meet it in each."""
-    draw = random.Random(1)
-    write_trace("walk.txt", [draw.random() < 0.05 or 4000 <= at < 4030 for at in range(8000)])
-    trace = {"file": "walk.txt", "format": "1-is-lost", "interval_ms": 50}
+    trace = trace_with_an_outage()
     file = scenario(
         budget=200,
         segments=400,
@@ -130,6 +134,17 @@ def test_the_budget_without_the_margin_is_accepted_with_a_planned_event():
         ],
         event=[event(1.7, 13, "b", loss=[0.019, 0.08], burst_ms=5, planned=True)],
     )
-    named = layercast("plan", file)["min_budget_at_promise"]
-    applied = layercast("plan", file, "plan_for=0.99", f"budget={named}")
-    conclude(applied["feasible"], f"{named} slots are named, and {applied['min_budget']} needed")
+    on_a_trace = scenario(
+        budget=200,
+        segments=400,
+        video={"layer_packets": [20]},
+        group=[group("a", 1000, loss=0)],
+        event=[event(50, 20, "a", trace=trace_with_an_outage(), planned=True)],
+    )
+
+    def is_refused(each):
+        named = layercast("plan", each)["min_budget_at_promise"]
+        applied = layercast("plan", each, "plan_for=0.99", f"budget={named}")
+        return not applied["feasible"], f"{named} slots are named, {applied['min_budget']} needed"
+
+    judge(lambda: is_refused(file), lambda: is_refused(on_a_trace))

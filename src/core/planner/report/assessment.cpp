@@ -118,9 +118,12 @@ Assessment assess(const Planner& planner, const Progress& progress) {
   side_by_side(
       threads_for(planner.given().budget), [&] { assessment = assess_parts(planner, progress); },
       [&] { at_promise = slots_without_margin(planner); });
-  assessment.min_budget_at_promise = at_promise.value_or(~0U) < assessment.min_budget.value_or(~0U)
-                                         ? at_promise
-                                         : assessment.min_budget;
+  // The worst starts in the traces of events draw on the margin, and may need more without it.
+  const bool may_need_more =
+      !planner.event_plans().empty() && planner.given().plan_for > planner.given().promise;
+  const bool needs_less = at_promise.value_or(~0U) < assessment.min_budget.value_or(~0U);
+  assessment.min_budget_at_promise =
+      may_need_more || needs_less ? at_promise : assessment.min_budget;
   return assessment;
 }
 
