@@ -22,3 +22,8 @@ Such a stream pays for its container, and `--dump` gives it as `layer1.bin` alon
 ## Test
 
 `tests/cli/test_import.py`, `test_av1_keeps_its_shape_and_pace`.
+
+## Still open, with no case
+
+AV1 of several spatial layers still loses its rotation, its pixels' shape and uneven times in `watch`. Store the three beside the layers. This was not
+reproduced.
