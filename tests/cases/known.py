@@ -41,6 +41,8 @@ OPEN = {
     "V22",
     "V23",
     "V3",
+    "V5",
+    "V6",
 }
 
 # Bugs that were found twice: the later ID, and the first.
