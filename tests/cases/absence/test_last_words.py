@@ -68,7 +68,7 @@ def test_so_does_a_paused_one():
 @fault_case("T402")
 def test_a_host_that_starts_before_the_back_end_accounts_for_an_earlier_run():
     cluster = small_cluster(3, scenario()).start().serving()
-    run = cluster.run("run", "--segments=4", "--wait=1").on_air()
+    run = cluster.run("run", "--segments=4").on_air()
     run.at(2.5)
     cluster.kill("host-2")
     need(run.result()["verdict"] == "incomplete", f"the run is {run.verdict}")
