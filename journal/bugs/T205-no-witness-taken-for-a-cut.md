@@ -18,6 +18,9 @@ proof of a cut. By reading, a restart or a pause gave the same false proof.
 A cut now needs the host's own word. The mark of [T110](T110-reboot-excuses-the-past.md) names the collectors for which it listened in vain while the reading was due, and
 one of those must have answered a tower or a host with the block. A batch names every collector that it heard on another machine.
 
+Those beside a tower are named apart. At first they also spoke for the towers, and the schedule `feed_cut_with_a_collector_beside_a_tower` then found
+a failed feed called `cut_off`.
+
 ## Cost
 
 None. Runs of 0.6.0 keep the old rule.

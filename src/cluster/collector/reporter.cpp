@@ -63,7 +63,12 @@ Reporter::Reporter(const NodeContext& context)
   submit(lineage_.unfinished());
 }
 
-void Reporter::note_machines() { apart_ = collectors_apart_from(context_.self, context_.layout); }
+void Reporter::note_machines() {
+  witnesses_ = apart_ = collectors_apart_from(context_.self, context_.layout);
+  for (const Node& tower : context_.layout.with_role(RoleKind::kTower)) {
+    witnesses_ &= collectors_apart_from(tower, context_.layout);
+  }
+}
 
 void Reporter::enrol(RunId run, std::uint32_t segments, std::uint32_t leeway,
                      std::uint64_t serial) {
@@ -213,6 +218,8 @@ void Reporter::fill_in(Batch& batch) {
   batch.collectors &= apart_;
   batch.silent_collectors &= apart_;
   batch.last_cut.collectors &= apart_;
+  batch.heard_beside_towers = batch.collectors_heard & ~witnesses_;
+  batch.collectors_heard &= witnesses_;
   batch.storing = batch.collectors_heard & storing();
 }
 

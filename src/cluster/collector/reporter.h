@@ -157,6 +157,7 @@ class Reporter {
   const NodeContext context_;
   const std::uint32_t writer_;
   CollectorSet apart_ = 0;
+  CollectorSet witnesses_ = 0;
   Gauge& unacknowledged_;
   RunId run_ = 0;
   IncarnationId incarnation_ = 0;

@@ -41,7 +41,7 @@ struct Sightings {
     if (batch.short_of_memory) short_of_memory.add(Range::only(batch.host));
     if (!batch.missing_slots.empty()) return;
     reached_a_host = true;
-    near_the_block |= batch.collectors_heard;
+    near_the_block |= batch.collectors_heard | batch.heard_beside_towers;
   }
 };
 

@@ -248,10 +248,12 @@ struct Batch {
   bool lagged = false;
   // Some came so late that they left the phones less than a frame's time.
   bool overdue = false;
-  // The collectors, apart from this host, that it heard all the while since the block's first
+  // The collectors, on no tower's machine, that it heard all the while since the block's first
   // slot was due to be sent, and those of them that were storing its reports.
   CollectorSet collectors_heard = 0;
   CollectorSet storing = 0;
+  // The others that it heard so. They show where the block was, but prove no other host's cut.
+  CollectorSet heard_beside_towers = 0;
   // Of the outcomes that are kInDoubt.
   Doubt doubt = Doubt::kNone;
 

@@ -187,6 +187,7 @@ Batch unseal_batch(const Report& report) {
           .overdue = sealed.overdue(),
           .collectors_heard = sealed.collectors_heard(),
           .storing = sealed.collectors_heard() & ~sealed.not_storing(),
+          .heard_beside_towers = sealed.heard_beside_towers(),
           .doubt = up_to(Doubt::kPauseOutOfTurn, sealed.doubt()),
           .unconfirmed = unpack_unconfirmed(sealed),
           .witness_evidence = format_of(report) == 1
@@ -293,6 +294,7 @@ Report seal(const Batch& batch) {
   sealed.set_overdue(batch.overdue);
   sealed.set_collectors_heard(batch.collectors_heard);
   sealed.set_not_storing(batch.collectors_heard & ~batch.storing);
+  sealed.set_heard_beside_towers(batch.heard_beside_towers);
   sealed.set_doubt(static_cast<std::uint32_t>(batch.doubt));
   if (const auto& unconfirmed = batch.unconfirmed) {
     pack(unconfirmed->boot, unconfirmed->decoded_by, *sealed.mutable_unconfirmed());

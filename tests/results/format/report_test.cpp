@@ -30,6 +30,8 @@ Batch eventful_batch() {
   batch.lagged = batch.overdue = true;
   batch.collectors_heard = 0b011;
   batch.storing = 0b010;
+  batch.heard_beside_towers = 0b100;
+  batch.short_of_memory = true;
   batch.doubt = Doubt::kPauseOutOfTurn;
   batch.receiver_restarts = 2;
   batch.slowest_resume = 1;
