@@ -116,7 +116,8 @@ void ContactLog::note_back_end(BackEnd& back_end, Instant before, Duration idle,
 
   if (heard.bundle > before) back_end.is_mending = false;
   if (is_silent && back_end.silences.is_cut) {
-    back_end.is_mending = back_end.is_mending || failing_for < kLead / 2;
+    const bool was_working = failing_for < kLead / 2 && noted_at_ - heard_before < kFailureIsStale;
+    back_end.is_mending = back_end.is_mending || was_working;
     back_end.mid_cut = noted_at_ - (noted_at_ - back_end.silences.since) / 2;
   } else if (back_end.is_mending) {
     back_end.mending.add(between(before, noted_at_));

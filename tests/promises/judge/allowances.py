@@ -480,8 +480,9 @@ class Allowances:
             passage = widened(self._timeline.passage(segment), JOINING_S)
             cuts = self._links.unheard[host]
             unheard = any(overlap(span, passage) for span in cuts)
-            # Its cut may have healed link by link.
-            if any(unfed[0] < end < min(unfed[1], passage[1]) - STAGGER_S for _, end in cuts):
+            # A cut that struck a working feed may have healed link by link.
+            ends = [end for start, end in cuts if start < unfed[0] + LEAD_S + STAGGER_S]
+            if any(unfed[0] < end < min(unfed[1], passage[1]) - STAGGER_S for end in ends):
                 return UNPROVEN
             return self._unproven(host, segment, segment) if unheard else Excuse.UNPROMISED
         if cut[1] - cut[0] < LEAD_S + 2 * self._timeline.slack_s:
