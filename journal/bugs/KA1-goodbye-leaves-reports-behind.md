@@ -22,7 +22,7 @@ The first attempt failed its script. A supervisor that is ending runs no timers,
 
 ## Cost
 
-A host on air takes up to 0.3 s to end. One that owes reports and cannot reach two collectors takes 3.5 s, and a cut that lasts longer still leaves them on its disk.
+A host on air takes up to 0.3 s to end. One that owes reports and reaches no collector takes 3.5 s, and a cut that lasts longer still leaves them on its disk.
 
 ## Test
 

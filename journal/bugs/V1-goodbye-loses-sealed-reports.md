@@ -13,7 +13,7 @@ On waking it sealed what was due, and its goodbye noted that in `progress`. With
 
 ## Fix
 
-That of [KA1](KA1-goodbye-leaves-reports-behind.md), at the same cost. A host ends only when two collectors hold all its reports, or else after 3.5 s.
+That of [KA1](KA1-goodbye-leaves-reports-behind.md), at the same cost. A host ends only when two collectors hold all its reports, or one and its spool do, or else after 3.5 s.
 It seals nothing in the last 0.75 s of those, which is longer than a spool may take before its disk counts as hanging.
 
 ## Test

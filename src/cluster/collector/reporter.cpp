@@ -122,6 +122,17 @@ void Reporter::say_goodbye() {
   submit(lineage_.mark_end());
 }
 
+bool Reporter::has_handed_on_all() const {
+  const auto is_open = [](const auto& one) { return one->is_open(); };
+  const auto lacks_any = [this](const auto& one) {
+    return one->is_open() && std::ranges::any_of(sealed_at_, [&](const auto& sealed) {
+             return !one->peer_holds().contains(sealed.first);
+           });
+  };
+  return unsaved_.empty() && std::ranges::any_of(collectors_, is_open) &&
+         std::ranges::none_of(collectors_, lacks_any);
+}
+
 bool Reporter::is_in_touch_since(Instant instant) const {
   const auto is_heard = [&](const auto& one) {
     return one->is_open() && one->heard_at() > instant;
@@ -153,12 +164,19 @@ void Reporter::mark_reading(RunId run, ClockReading reading) {
   submit(Incarnation{.run = run, .host = writer_, .mark = mark});
 }
 
+std::optional<bool> Reporter::is_deaf() const {
+  if (listening_.last - listening_.since < kLongestQuiet) return std::nullopt;
+  return heard_since(listening_.last) == 0;
+}
+
 void Reporter::mark_unanswered(std::uint32_t segment) {
   listen();
-  const bool is_deaf =
-      listening_.last - listening_.since >= kLongestQuiet && heard_since(listening_.last) == 0;
-  const Incarnation::Mark mark{.of = incarnation_, .unanswered = {{segment, is_deaf ? apart_ : 0}}};
-  submit(Incarnation{.run = run_, .host = writer_, .mark = mark});
+  const std::optional<bool> deaf = is_deaf();
+  const Incarnation::Mark mark{.of = incarnation_,
+                               .unanswered = {{segment, deaf == true ? apart_ : 0}}};
+  const Incarnation record{.run = run_, .host = writer_, .mark = mark};
+  if (!deaf) unanswered_.push_back(record);
+  submit(record);
 }
 
 std::optional<RunId> Reporter::unfinished_run() const {
@@ -292,6 +310,12 @@ void Reporter::listen() {
     Hearing& hearing = hearings_.at(i);
     if (now - hearing.last > kLongestQuiet) hearing.since = now;
     hearing.last = std::max(hearing.last, collectors_[i]->heard_at());
+  }
+  const std::optional<bool> deaf = is_deaf();
+  if (!deaf) return;
+  for (Incarnation& record : std::exchange(unanswered_, {})) {
+    record.mark->unanswered->silent_collectors = apart_;
+    if (*deaf) submit(record);
   }
 }
 

@@ -121,6 +121,9 @@ class Reporter {
     return sealed_at_.empty() && (spool_was_open_ || !trouble().empty());
   }
 
+  // The spool holds them, and so does each collector within reach, of which there is one at least.
+  bool has_handed_on_all() const;
+
   // Two collectors have been heard since then, and all that was made until then is acknowledged.
   bool is_in_touch_since(Instant instant) const;
 
@@ -139,6 +142,8 @@ class Reporter {
   void note_spool_opened();
   void inherit();
   // Nodes may move, so it is called again and again.
+  // Whether it hears no collector. Nothing until it has listened for long enough.
+  std::optional<bool> is_deaf() const;
   void note_machines();
   void dial_collectors();
   CollectorSet storing();
@@ -192,7 +197,8 @@ class Reporter {
     Instant last;
   };
   std::array<Hearing, kCollectors> hearings_;
-  Hearing listening_;  // The calls of listen() since the last break.
+  std::vector<Incarnation> unanswered_;  // Marks that were made before it could tell who is silent.
+  Hearing listening_;                    // The calls of listen() since the last break.
 
   bool spool_was_open_ = false;
   Archive spool_;

@@ -95,7 +95,10 @@ class Host final : public Role {
     });
   }
 
-  bool has_left() const override { return !run_ && reporter_.has_delivered_all(); }
+  // A farewell has waited for a second collector already. Links that outlast a goodbye void it.
+  bool has_left() const override {
+    return !run_ && (reporter_.has_delivered_all() || (farewell_ && reporter_.has_handed_on_all()));
+  }
 
  private:
   void say_goodbye() {
