@@ -1,6 +1,6 @@
 # KA14: A few lost hosts leave a run `incomplete`
 
-Status: fixed
+Status: open
 Found by: the [check of the promises](../promise-check-0.6.md), run by a model.
 
 ## How it showed
@@ -11,7 +11,7 @@ Every drill that lost 3 hosts of 20 was `incomplete`. Each host left 5 to 10 seg
 
 A host was `gone` only from the block that proved it. That block leaves after the host's links have timed out, and its turn ends 4 s later still.
 
-## Fix
+## What failed
 
 The proof is dated back. A host that runs on either gets its next batch to a collector, or tells a parent within 1.5 s of that deadline. So if neither happened,
 it was dead, stopped or cut off from everybody by then. It is `gone` from the turns that a kill at that time would excuse. Until the proof, all of these must hold:
@@ -27,16 +27,12 @@ What its feed had already lost stays in doubt.
 | Date it back to when its links closed | By arithmetic, four segments of 1 s stay in doubt, which is 1% of such a drill. |
 | Record when each link fell silent | Rolls, batches and towers' records would all grow, and idle links are quiet for 1.5 s anyway. |
 
-## Cost
+That left one segment in doubt for seven, but gave a false `kept`: see [V7](V7-gone-from-what-it-played.md). [The patch](../date-back-a-lost-host.patch) is kept.
 
-A host that is cut off for good may have played the 2 s of blocks that it held, and is `gone` from those too. Its own account replaces that if it returns.
+## Fix left
 
-If a tower or a collector is lost with the host, the doubt is as long as before: the host may have played on beside them.
+Date it back only to the first block that the host cannot have held whole. Its parents know when it last took a slot.
 
 ## Test
 
-`tests/cases`, case KA14. `Losses.ByThemselvesLeaveInDoubtOnlyTheTurnsWhoseBatchesWereNotYetOverdue`. The judge now allows `gone` in the turns in which it allows `down`.
-
-## Still open, with no case
-
-If a tower or collector is lost too, the run can still be `incomplete`. This was not reproduced.
+`tests/cases`, case KA14. It demands one segment of doubt, which V7 shows to be too few, so it needs that bound with the fix.

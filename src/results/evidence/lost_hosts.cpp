@@ -20,12 +20,6 @@ constexpr Duration kLongestStart = 1500ms;
 // Links outlast a machine by 3 s, slots leave early, and the loss of another host can hold up a
 // proof for as long again.
 constexpr Duration kTimeForProof = 12s;
-// A batch is sealed 0.25 s after its deadline at the latest. If no collector has taken it 1 s
-// later, the host tells its parents. A death also excuses a turn that ended up to 0.5 s before it.
-constexpr Duration kDeadlineToLostTurn = 1s;
-// From that deadline until a dead machine's links have timed out, and the rolls show it, takes 4.5
-// s. Slots leave 2 s before their air time.
-constexpr Duration kDeadlineToNoLink = 6500ms;
 
 constexpr WhileDown kGone{{0, Cause::kMissed, Absence::kGone}};
 
@@ -136,10 +130,9 @@ class Inquest {
     silence.is_final =
         silence.is_final || is_unheard || is_unseen_in(segments.end - 1, host, silence);
     silence.explained = silence.explained.without(unsaved_[host]);
-    if (has_vanished && format_ > kFormatOf06 && segments.begin > 0) {
-      const Sightings& last = seen_in(segments.begin - 1);
-      if (last.short_of_memory.contains(host)) silence.death = Death::kInDoubt;
-      if (last.reported.contains(host)) date_back(host, own, silence);
+    if (has_vanished && segments.begin > 0 &&
+        seen_in(segments.begin - 1).short_of_memory.contains(host)) {
+      silence.death = Death::kInDoubt;
     }
     silence.follows_a_goodbye = silence.death == Death::kKilled &&
                                 after_its_end.contains(segments.begin) &&
@@ -213,29 +206,6 @@ class Inquest {
                       Silence& silence) {
     silence.explained.add(segments);
     silence.unfed.add(feed_failures_of(by, own).shared_with(RangeSet(segments)));
-  }
-
-  // Had it run on within anybody's reach, a collector would have its next batch, or a parent its
-  // word.
-  void date_back(std::uint32_t host, std::span<const Incarnation> own, Silence& silence) {
-    const Range before_proof{silence.segments.begin, *silence.lost_from};
-    // Any host that played on unreported may have been its parent.
-    for (const auto& [other, segments] : unsaved_) {
-      if (!segments.shared_with(RangeSet(before_proof)).empty()) return;
-    }
-    const Duration due = times_.deadline(before_proof.begin);
-    Range dated = before_proof;
-    for (std::uint32_t segment = before_proof.begin; segment < before_proof.end; ++segment) {
-      const Sightings& seen = seen_in(segment);
-      if (!towers_accounted_.contains(segment) || !seen.has_every_collector()) return;
-      const Duration begins = times_.frame_start(segment) - settings_.head_start();
-      if (begins > due + kDeadlineToNoLink && is_seen(host, Death::kKilled, seen)) return;
-      if (turn_end(segment) < due + kDeadlineToLostTurn) dated.begin = segment + 1;
-    }
-    silence.lost_from = dated.begin;
-    for (const Incarnation& record : own) {
-      if (is_start(record)) explain(dated, record.id, own, silence);
-    }
   }
 
   Duration turn_end(std::uint32_t segment) const {

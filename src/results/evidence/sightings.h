@@ -17,22 +17,16 @@ struct Sightings {
   bool reached_a_host = false;
   // The collectors that any such host heard.
   CollectorSet near_the_block = 0;
-  // Those that stored a tower's reports.
-  CollectorSet storing = 0;
   // The hosts whose batches say so.
   RangeSet short_of_memory;
 
   // A roll from the other side of a partition says nothing.
   bool has_roll() const { return (roll.collectors & near_the_block) != 0; }
 
-  // No report can have gone to a collector that is out of sight, or that dropped it.
-  bool has_every_collector() const { return (roll.collectors & storing) == kAllCollectors; }
-
   void add(const SendRecord& record) {
     reported.add(Range::only(record.writer));
     fed.add(record.children);
     roll.add(record.roll);
-    storing |= record.storing;
   }
 
   void add(const Batch& batch) {

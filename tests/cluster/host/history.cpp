@@ -197,23 +197,7 @@ void History::end_process(std::uint32_t index) {
     const auto mark = Lineage(index, Predecessor{*host.cached, Death::kFailed}).mark_end();
     if (mark) deliver(*mark, index);
   }
-  if (!works(kMachineStays, index)) tell_of_unsaved_batches(index);
   host.process.reset();
-}
-
-// What a tower would have said of those that are about to be lost with the disk.
-void History::tell_of_unsaved_batches(std::uint32_t index) {
-  const Process& process = *hosts_[index].process;
-  if (!process.unsealed) return;
-  const Incarnation& own = process.lineage.progress()->incarnation;
-  std::uint32_t first = own.first_segment;
-  while (holdings_[{index, own.id}].contains(first)) ++first;
-  const Instant told_at = kOrigin + seal_time(scenario_, first, true) + 2 * kSpoolPatience;
-  if (first >= *process.unsealed || process.heard.relay < told_at) return;
-  collect(Incarnation{.run = kRun,
-                      .host = kFirstTowerWriter,
-                      .id = own.id,
-                      .unsaved = {{index, {first, *process.unsealed}, own.id}}});
 }
 
 void History::step_host(std::uint32_t index) {

@@ -161,7 +161,6 @@ class History {
   bool reaches(std::uint32_t host, std::uint32_t collector) const;
   bool may_read(std::uint32_t host, std::optional<std::uint32_t> relay) const;
   void end_process(std::uint32_t index);
-  void tell_of_unsaved_batches(std::uint32_t index);
   void step_host(std::uint32_t index);
   void start(std::uint32_t index);
   bool listen_to_collectors(std::uint32_t index);

@@ -79,20 +79,6 @@ TEST_F(Losses, LeaveNothingUnreportedAndDoubtOnlyNearTheirStart) {
   EXPECT_GT(absences, 1000);
 }
 
-TEST_F(Losses, ByThemselvesLeaveInDoubtOnlyTheTurnsWhoseBatchesWereNotYetOverdue) {
-  for (int trial = 0; trial < 100; ++trial) {
-    draw_long_run();
-    const Breakdown loss{kMachineStays, victims(), between(6s, 16s), kForGood};
-    const Duration overdue = loss.from + scenario.deadline_of(0) - turn_of(scenario, 0).to +
-                             scenario.times().frame_length() + 1s;
-    ASSERT_TRUE(everywhere(history_of({loss}), [&](HostSegment place, auto outcome) {
-      const bool is_lost = (loss.struck >> place.first & 1) != 0;
-      const Duration turn_ends = turn_of(scenario, place.second).to;
-      return is_gone(outcome) ? is_lost && turn_ends >= loss.from : !is_lost || turn_ends < overdue;
-    }));
-  }
-}
-
 TEST_F(Losses, WithNoticeLeaveNoDoubtHoweverSoonTheHostIsReplaced) {
   for (int trial = 0; trial < 200; ++trial) {
     draw_long_run();

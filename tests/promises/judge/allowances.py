@@ -279,14 +279,11 @@ class Allowances:
             self._grant(kill, range(first, beyond), Excuse.UNREPORTED)
 
     def _grant_loss(self, loss: Loss) -> None:
-        """A host may be gone from the turns that a kill would excuse. Without notice, only blocks
-        that left wholly after it did can prove that.
-        """
+        """Without notice, a host is gone only from blocks that left wholly after it did."""
         timeline, (start, end) = self._timeline, loss.span
         as_a_wipe = Fault(loss.node, Kind.WIPE, start, end)
         beyond = self._rejoined(end)
         away = range(max(0, self._first_in_turn(as_a_wipe, start)), self._up_again(as_a_wipe))
-        struck = away
         while away and not loss.has_notice and timeline.passage(away[0])[0] < start - STAGGER_S:
             away = away[1:]
         can_be_proved = away and timeline.air_time(away[0] + 1) < end + JOINING_S + BYPASS_S
@@ -299,7 +296,7 @@ class Allowances:
             if segment not in sure and loss.host in self._fed_hosts(segment):
                 continue
             excuse = Excuse.AWAY | Excuse.PROVED_GONE if segment in sure else UNPROVEN
-            if segment in struck and (self._fed_hosts(segment) or self._were_all_away(segment)):
+            if segment in away and (self._fed_hosts(segment) or self._were_all_away(segment)):
                 excuse |= Excuse.GONE
             self._grant(as_a_wipe, range(segment, segment + 1), Excuse.LOWER | excuse)
 

@@ -1,0 +1,29 @@
+"""A host that plays on unheard, and is then lost."""
+
+import signal
+
+from cases.harness.case import CONTROL, conclude, need, write
+from cases.harness.cluster import FORTY_PHONES, small_cluster
+from cases.harness.commands import summary
+from cases.marks import fault_case
+
+# It takes every packet of segments 2 to 4. The host holds them all by 3 s.
+BLACKOUT = '[[event]]\nat_s = 2\nfor_s = 3\ngroup = "*"\nloss = 1\n'
+
+
+@fault_case("V7")
+def test_a_host_that_is_cut_off_and_then_lost_is_not_gone_from_what_it_played():
+    text = "spread_ms = 0\npromise = 0.75\n" + FORTY_PHONES.read_text() + BLACKOUT
+    cluster = small_cluster(3, write("scenario.toml", text), supervised=False).start().serving()
+    run = cluster.run("run", "--segments=14", "--wait=8").on_air()
+    run.at(3.1)
+    if not CONTROL:
+        cluster.nodes["host-2"].send_signal(signal.SIGUSR1)
+    run.at(6.5)
+    cluster.kill("host-2")
+    first = run.result()
+    cluster.start("host-2")
+    cluster.await_reports()
+    truth = cluster.fetch("run").json
+    need(truth["verdict"] == "broken", f"{summary(first)}, and then {summary(truth)}")
+    conclude(first["verdict"] != "kept", f"{summary(first)}, and then {summary(truth)}")
