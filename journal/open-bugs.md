@@ -42,7 +42,7 @@ each first. Where a fix left something over, the end of its file says what.
 - [KA15](bugs/KA15-doubt-without-the-operator.md): Without the operator, the towers' faults leave decodes `in_doubt`
 - [KA16](bugs/KA16-lasting-delay-leaves-doubt.md): A lasting delay leaves decodes `in_doubt`
 - [KA17](bugs/KA17-cut-on-a-loaded-machine.md): On a loaded machine, a plain cut was `in_doubt`
-- Left over from [C50](bugs/C50-restart-on-a-lossy-network.md), [KA14](bugs/KA14-lost-hosts-leave-a-run-incomplete.md),
+- Left over from [C50](bugs/C50-restart-on-a-lossy-network.md),
   [T104](bugs/T104-long-pause-before-the-turn.md), [T402](bugs/T402-early-host-leaves-its-gap.md)
 
 ## Hangs and lost air time
