@@ -9,6 +9,7 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 |---|---|
 | [Baseline](baseline.md) | The version that later ones are measured against |
 | [Open bugs](open-bugs.md) | Which open bugs have no case yet |
+| [Costs since 0.6.0](costs-0.7.md) | What the fixes cost in time, slots and crowds |
 | [Kernels](kernels.md) | How packets are multiplied and hashed on each instruction set |
 | [Codes](codes.md) | Which code makes decoding cheap |
 | [Groups](code-groups.md) | Cheap rows at the smallest budget: groups or graded XOR, and how the planner picks them |

@@ -16,6 +16,11 @@ def test_the_journal_has_every_case_and_calls_the_same_bugs_open() -> None:
     assert {bug for bug, file in JOURNAL.items() if "\nStatus: open\n" in file.read_text()} == OPEN
 
 
+def test_every_bug_has_a_known_status() -> None:
+    status = re.compile(r"\nStatus: (fixed|open|open, with no case)\n")
+    assert [bug for bug, file in JOURNAL.items() if not status.search(file.read_text())] == []
+
+
 def test_every_open_bug_has_a_case() -> None:
     assert OPEN <= set(map(bug_of, CASES))
 

@@ -116,3 +116,28 @@ def test_what_the_manual_allows_is_read():
     ):
         check(name, lines, "SINR", right, may_refuse=False)
     sum_up()
+
+
+@case("V56")
+def test_other_statistics_are_no_seats():
+    seats = [15 + seat % 10 for seat in range(40)]
+    rows = [f"{seat},{sinr}" for seat, sinr in enumerate(seats, 1)]
+    for summary in "Standard error,0.46", "Mean deviation,2.5", "IQR,5", "Range,9":
+        check(summary, ["Seat,SINR", *rows, *([] if CONTROL else [summary])], "SINR", seats)
+    sum_up()
+
+
+@case("V58")
+def test_a_remark_a_block_or_a_setting_refuses_no_seats():
+    seats = [15 + seat % 5 for seat in range(30)]
+    rows = [f"A{seat},{sinr}" for seat, sinr in enumerate(seats)]
+    last = "A30,15," + ("" if CONTROL else "pillar")
+    lines = ["Seat,SINR,Note", *(f"{row}," for row in rows), last]
+    check("a remark", lines, "SINR", [*seats, 15], may_refuse=False)
+    last = f"{102 if CONTROL else 'VIP'},A1,19"
+    lines = ["Block,Seat,SINR", *(f"101,{row}" for row in rows), last]
+    check("a block", lines, "SINR", [*seats, 19], may_refuse=False)
+    for heading in "SINR dB (50% load)", "SINR (dB) beam index 0":
+        name = "SINR dB" if CONTROL else heading
+        check(heading, [f"Seat,{name}", *rows], name, seats, may_refuse=False)
+    sum_up()

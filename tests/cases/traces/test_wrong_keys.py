@@ -1,6 +1,6 @@
 """Keys that a trace itself contradicts."""
 
-from cases.harness.case import write
+from cases.harness.case import CONTROL, write
 from cases.harness.tables import fit, judge, lost_of, one_in_ten, sum_up
 from cases.marks import case
 
@@ -46,4 +46,21 @@ def test_two_streams_with_jittery_times_are_not_twice_as_long():
     judge("both", fit(file, "counts", columns), lost_of, None)
     answer = fit(file, "counts", columns, "--where=socket=5")
     judge("one", answer, lost_of, (300, 15_000), may_refuse=False)
+    sum_up()
+
+
+@case("V57")
+def test_yes_or_no_in_a_heading_is_no_negation():
+    lost = one_in_ten(3000)
+    for heading, mark in (
+        ("received (yes/no)", 0),
+        ("lost (yes/no)", 1),
+        ("received_or_not", 0),
+        ("without error", 0),
+        ("non-lost", 0),
+    ):
+        name = "flag" if CONTROL else heading
+        flags = ("yes" if (packet in lost) == mark else "no" for packet in range(3000))
+        answer = fit(write("walk.csv", [name, *flags]), f"{mark}-is-lost", "--column", name)
+        judge(heading, answer, lost_of, (300, 3000), may_refuse=False)
     sum_up()

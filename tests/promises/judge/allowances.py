@@ -296,7 +296,9 @@ class Allowances:
             if segment not in sure and loss.host in self._fed_hosts(segment):
                 continue
             excuse = Excuse.AWAY | Excuse.PROVED_GONE if segment in sure else UNPROVEN
-            if segment in away and (self._fed_hosts(segment) or self._were_all_away(segment)):
+            known = loss.has_notice or any(map(self._fed_hosts, range(away.start, segment)))
+            witnessed = self._fed_hosts(segment) or (known and self._were_all_away(segment))
+            if segment in away and witnessed:
                 excuse |= Excuse.GONE
             self._grant(as_a_wipe, range(segment, segment + 1), Excuse.LOWER | excuse)
 
@@ -478,7 +480,11 @@ class Allowances:
             cuts = self._links.unheard[host]
             unheard = any(overlap(span, passage) for span in cuts)
             # A cut that struck a working feed may have healed link by link.
-            ends = [end for start, end in cuts if start < unfed[0] + LEAD_S + STAGGER_S]
+            ends = [
+                end
+                for start, end in _beyond_the_lead(cuts)
+                if start < unfed[0] + LEAD_S + STAGGER_S
+            ]
             if any(unfed[0] < end < min(unfed[1], passage[1]) - STAGGER_S for end in ends):
                 return UNPROVEN
             return self._unproven(host, segment, segment) if unheard else Excuse.UNPROMISED

@@ -597,9 +597,9 @@ std::optional<double> stated_unit_ms(const Table& table, std::size_t column) {
   // The shortest symbols are also parts of names, so they count only where a unit stands.
   constexpr std::array<std::pair<const char*, double>, 4> kUnits{
       {{R"(\b(ms|msecs?|millis\w*)\b)", 1},
-       {R"((^|[ (\[/])us( since|[ )\]]*$)|(µ|μ)s\b|(\bu|µ|μ)secs?\b|\bmicros)", 1e-3},
-       {R"((^|[ (\[/])ns( since|[ )\]]*$)|\b(nsecs?|nanos\w*)\b)", 1e-6},
-       {R"((^|[ (\[/])s( since|[ )\]]*$)|\b(secs?|seconds?)\b)", 1000}}};
+       {R"((^|[ (\[/])us( since|[)\]]| *$)|(µ|μ)s\b|(\bu|µ|μ)secs?\b|\bmicros)", 1e-3},
+       {R"((^|[ (\[/])ns( since|[)\]]| *$)|\b(nsecs?|nanos\w*)\b)", 1e-6},
+       {R"((^|[ (\[/])s( since|[)\]]| *$)|\b(secs?|seconds?)\b)", 1000}}};
   const std::string label = table.label(column);
   // After a bar, a unit belongs to a time as in t/ms, or to a rate.
   if (mentions(label, R"(/|\bper\b)") && !mentions(label, R"(^t\b|time)")) return std::nullopt;

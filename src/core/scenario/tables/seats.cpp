@@ -33,10 +33,12 @@ double sinr_in(const Table& table, std::size_t row, std::size_t column) {
 
 // Simulators write ratios, and modems write steps.
 void refuse_other_units(const Table& table, std::size_t column) {
-  constexpr auto kOther =
-      R"(\b(lin(ear)?|dbm|steps?|tenths|index|[cd]db)\b|%|\D (x|×|\*) ?\d+\b|[a-z]\*\d)"
-      R"(|[(\[] *(0?[.,]\d+|1/\d+) *db)";
-  if (!mentions(table.label(column), kOther)) return;
+  constexpr auto kOther = R"(\b(lin(ear)?|dbm|index|[cd]db)\b|%)";
+  constexpr auto kScaled =
+      R"(\b(steps|tenths)\b|\D (x|×|\*) ?\d+\b|[a-z]\*\d|[(\[] *(0?[.,]\d+|1/\d+) *db)";
+  const std::string label = table.label(column);
+  const bool names_db = mentions(label, R"(\bdb\b)");
+  if (!mentions(label, kScaled) && (names_db || !mentions(label, kOther))) return;
   table.refuse(table.describe(column) +
                " is said not to be in plain dB. Convert it, and give its unit as dB");
 }

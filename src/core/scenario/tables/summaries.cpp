@@ -75,16 +75,20 @@ std::optional<std::size_t> summary_of_readings(const Table& table, std::size_t r
   const std::size_t rows = table.rows.size(), late = rows - std::min(rows, 2 * kLastRows);
   std::vector<double> values;
   for (std::size_t row = 0; row < rows; ++row) {
-    const auto has_label = [&](std::size_t column) {
-      const std::string_view cell = table.cell(row, column);
-      return is_name(cell) &&
-             (first_name(table, column) >= std::max(late, kLastRows) ||
-              (mentions(cell, R"(\b(mean|av(era)?ge?|median|min|max|(st)?dev|std|sd\b|var))") &&
-               count_cells(table, column)[cell] == 1));
-    };
     const std::string number = bare_number(table.cell(row, readings));
-    if (row >= late && is_statistic(number, values) && std::ranges::any_of(table.unread, has_label))
-      return row;
+    const auto labels_a_summary = [&](std::size_t column) {
+      const std::string_view cell = table.cell(row, column), above = table.cell(0, column);
+      if (!is_name(cell) || count_cells(table, column)[cell] > 1) return false;
+      const bool has_its_word = mentions(
+          cell, R"(\b(mean|av(era)?ge?|median|min|max|(st)?dev|std|sd\b|var|standard|range|iqr))");
+      const bool ends_the_numbers =
+          !above.empty() && first_name(table, column) >= std::max(late, kLastRows);
+      if (ends_the_numbers && (has_its_word || (is_value(above) && column == 0 &&
+                                                count_cells(table, column).size() == rows)))
+        return true;
+      return (ends_the_numbers || has_its_word) && is_statistic(number, values);
+    };
+    if (row >= late && std::ranges::any_of(table.unread, labels_a_summary)) return row;
     if (const double value = value_of(number); std::isfinite(value)) values.push_back(value);
   }
   return std::nullopt;

@@ -68,7 +68,10 @@ static std::optional<bool> says_that_one_is_lost(const std::string& label) {
   const bool good =
       mentions(label, R"(\b(received|rcvd|arrived|delivered|decoded|ok|success|ack)\b)");
   if (bad == good || mentions(label, R"(\d|(\S+\s+){3}\S)")) return std::nullopt;
-  return bad != mentions(label, R"(\b(no|not|free)\b)");
+  if (mentions(label, "^(is )?not ")) return good;
+  // As in "lost (yes/no)" and "no loss", which mean the opposite of each other.
+  if (mentions(label, R"(\b(no[nt]?|without|free)\b)")) return std::nullopt;
+  return bad;
 }
 
 static TraceFile read_packets(Table& table, const TraceOptions& options) {

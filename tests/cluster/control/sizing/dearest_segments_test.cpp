@@ -110,5 +110,14 @@ TEST(DearestSegments, IncludeTheLargestThatIsSentWholeThoughALargerOneSheds) {
   EXPECT_EQ(find_dearest_segments(planner, work_of).for_the_crowd.front(), 30);
 }
 
+TEST(DearestSegments, IncludeEachLayersPeak) {
+  const Planner planner(scenario_of(R"(segments = 5
+packet_bytes = 100
+video.sizes = "sizes.csv"
+group = [{name = "all", phones = 1, target_layer = 2, loss = 0.1}])",
+                                    "100,100\n100,100\n900,100\n100,100\n100,5000\n"));
+  EXPECT_THAT(find_dearest_segments(planner, work_of).for_the_crowd, testing::IsSupersetOf({2, 4}));
+}
+
 }  // namespace
 }  // namespace layercast

@@ -1,0 +1,22 @@
+# What the fixes since 0.6.0 cost
+
+c1d3c1c7 against 46e021f2, in turn, three runs each, on a quiet machine with 32 cores of an AMD EPYC. The table has each median and range.
+The four plans ran side by side. A crowd is what `run --segments 100 --phones 20000000` advises on 8 cores. A phone's cost is the slope of
+`simulate`'s CPU time between two crowds, at 0.5% above the smallest budget. Football is a video with peaks.
+
+| Figure | 0.6.0 | Now |
+|---|---|---|
+| CPU seconds to plan `full-match.toml` | 9.6 (9.5 to 9.9) | 15.0 (14.8 to 15.1) |
+| `three-cameras.toml` | 21.5 (21.1 to 21.8) | 28.4 (28.4 to 29.0) |
+| `half-time.toml` | 1.8 (1.8 to 1.9) | 1.8 (1.8 to 1.9) |
+| `lte-stadium.toml` | 2.5 (2.4 to 2.5) | 2.4 (2.4 to 2.5) |
+| Their smallest budgets | 1,159, 1,370, 965 and 253 | The same |
+| Thousands of phones accepted, Kestrel Arena | 120 (110 to 120) | 120 (100 to 120) |
+| Football | 42 (37 to 46) | 34 (32 to 36) |
+| µs for a phone's segment, Kestrel Arena | 32.9 (32.5 to 33.9) | 33.5 (32.5 to 34.4) |
+| Football | 23.2 (19.8 to 24.9) | 24.7 (23.8 to 25.3) |
+
+Planning is dearer where sizes vary or phones move, since figures now cover the whole run. Football's crowd is a fifth smaller, since
+its dearest segment is now timed.
+
+Not measured this way: `import`, which [decodes every piece](bugs/T601-intra-refresh.md), and the cluster's added syncs and links. The bugs' files give those.
