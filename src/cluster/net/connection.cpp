@@ -123,6 +123,8 @@ void Connection::read() {
 }
 
 void Connection::deliver() {
+  // A message that passed the datagrams which came before it would make them look lost.
+  if (datagrams_) datagrams_->catch_up();
   std::string_view rest(input_.data(), input_filled_);
   while (!closed_ && observer_ != nullptr && rest.size() >= kLengthBytes) {
     std::uint32_t length = 0;

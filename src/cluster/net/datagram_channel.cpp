@@ -15,7 +15,9 @@ using asio::ip::udp;
 // A second of a usual stream. The kernel may grant less.
 constexpr int kBufferBytes = 4 << 20;
 // Then timers and other sockets get their turn.
-constexpr int kReadsInARow = 256;
+constexpr std::size_t kReadsInARow = 256;
+// The kernel doubles the size that it is asked for.
+constexpr std::size_t kMostWaiting = std::size_t{2} * kBufferBytes / kLargestDatagram;
 // Linux takes less than 64 kB in one call.
 constexpr std::size_t kBatchDatagrams = 65'000 / kLargestDatagram;
 
@@ -77,14 +79,18 @@ void DatagramChannel::tick() {
 void DatagramChannel::await() {
   if (!socket_.is_open()) return;
   write(session_.due_receipt());
-  socket_.async_wait(
-      udp::socket::wait_read,
-      [self = shared_from_this()](const std::error_code& /*error*/) { self->read(); });
+  socket_.async_wait(udp::socket::wait_read,
+                     [self = shared_from_this()](const std::error_code& /*error*/) {
+                       self->read(kReadsInARow);
+                       self->await();
+                     });
 }
 
-void DatagramChannel::read() {
+void DatagramChannel::catch_up() { read(kMostWaiting); }
+
+void DatagramChannel::read(std::size_t most) {
   std::array<std::uint8_t, kLargestDatagram> buffer;
-  for (int reads = 0; reads < kReadsInARow && socket_.is_open(); ++reads) {
+  for (std::size_t reads = 0; reads < most && socket_.is_open(); ++reads) {
     std::error_code error;
     const std::size_t length = socket_.receive(asio::buffer(buffer), 0, error);
     if (error == asio::error::would_block) break;
@@ -93,7 +99,6 @@ void DatagramChannel::read() {
     traffic_.bytes_received += length;
     if (const auto message = session_.unpack(ByteSpan(buffer).first(length))) receive_(*message);
   }
-  await();
 }
 
 // A datagram that the kernel does not take is lost like any other.

@@ -28,10 +28,12 @@ class DatagramChannel : public std::enable_shared_from_this<DatagramChannel> {
   // False if the message must go another way.
   bool send(ShardedMessage& message);
   void tick();
+  // Hands on, within this call, all that has arrived.
+  void catch_up();
 
  private:
   void await();
-  void read();
+  void read(std::size_t most);
   bool write(const std::optional<Burst>& burst);
 
   asio::ip::udp::socket socket_;

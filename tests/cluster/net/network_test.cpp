@@ -288,5 +288,19 @@ TEST_F(Links, StayOpenWhenASecondProcessClaimsTheName) {
   EXPECT_EQ(closed, 0);
 }
 
+TEST_F(DistantLinks, LetNoMessagePassTheDatagramsThatHaveArrived) {
+  ASSERT_TRUE(connect_and_send(distant, "first", kPatience));
+  ASSERT_TRUE(eventually([&] { return !heard.empty(); }));
+  // More than are read in one turn of the loop, and few enough for any socket's buffer.
+  constexpr std::size_t kMany = 400;
+  Link& sender = *echo.links.back();
+  for (std::size_t sent = 0; sent < kMany; ++sent) ASSERT_TRUE(send_datagrams(sender, "x"));
+  sender.send("last");
+  ASSERT_TRUE(eventually([&] { return std::ranges::count(heard, "last") > 0; }));
+  sender.send("after");
+  ASSERT_TRUE(eventually([&] { return std::ranges::count(heard, "after") > 0; }));
+  EXPECT_EQ(heard.end() - std::ranges::find(heard, "last"), 2);
+}
+
 }  // namespace
 }  // namespace layercast

@@ -81,11 +81,9 @@ std::optional<std::size_t> summary_of_readings(const Table& table, std::size_t r
       if (!is_name(cell) || count_cells(table, column)[cell] > 1) return false;
       const bool has_its_word = mentions(
           cell, R"(\b(mean|av(era)?ge?|median|min|max|(st)?dev|std|sd\b|var|standard|range|iqr))");
-      const bool ends_the_numbers =
-          !above.empty() && first_name(table, column) >= std::max(late, kLastRows);
-      if (ends_the_numbers && (has_its_word || (is_value(above) && column == 0 &&
-                                                count_cells(table, column).size() == rows)))
-        return true;
+      const bool ends_the_numbers = first_name(table, column) >= std::max(late, kLastRows) &&
+                                    count_cells(table, column).size() == rows;
+      if (ends_the_numbers && (has_its_word || (is_value(above) && column == 0))) return true;
       return (ends_the_numbers || has_its_word) && is_statistic(number, values);
     };
     if (row >= late && std::ranges::any_of(table.unread, labels_a_summary)) return row;
