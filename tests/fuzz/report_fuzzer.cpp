@@ -12,6 +12,7 @@ void try_to_unseal(const Report& report) {
     // Only format 1 has this, and nothing writes that format.
     if (auto* batch = std::get_if<Batch>(&content); batch != nullptr && format_of(report) == 1) {
       batch->witness_evidence.reset();
+      batch->format = kReportFormat;
     }
     ensure(unseal(std::visit([](const auto& held) { return seal(held); }, content)) == content);
   } catch (const BadInput&) {
