@@ -97,3 +97,9 @@ and no longer bounds the work of `simulate` before the search.
 | Run a case again when it could not tell | It would hide a race such as J260's. |
 | Count instructions | This machine has no counters, and Valgrind would slow real time. |
 | Call a bug only if every strike misses, and calm segments do not | It is still luck, only rarer. |
+
+## A host that is stopped just before the start is fixed
+
+Cases B226 and J300 could not tell in a full run of e27ecbf7. They stopped a ready host 3 s after it got the run, and needed `run` not to
+notice before it fixes the start, 5 s after the last node is ready. But an idle link is heard only once a second, so it can close 2 s after
+the stop. `run` then rightly refused to start. Both now stop the host after 4 s, which leaves most of a second on either side.

@@ -69,7 +69,8 @@ int open(const char* path, int flags, ...) {
     run = Run("run", "segments = 9\nspread_ms = 0\n" + STAND, *options)
     need(wait_for(lambda: "the cluster's run" in cluster.log("host-1"), 30), "host-1 got no run")
     # All but the spare collector are ready by then, and `run` waits 5 s for that one.
-    time.sleep(3)
+    # It notices a stop 3 s after the host's last sign of life, which may be a second old.
+    time.sleep(4)
     cluster.signal(signal.SIGSTOP, "host-1")
     run.on_air().at(4)
     cluster.signal(signal.SIGCONT, "host-1")
@@ -141,7 +142,8 @@ def test_a_pause_through_a_whole_run_leaves_nothing_unreported():
     first = cluster.run("first", "--segments=3", "--wait=5")
     need(wait_for(lambda: "the cluster's run" in cluster.log("host-1"), 30), "host-1 got no run")
     # All but the spare collector are ready by then, and `run` waits 5 s for that one.
-    time.sleep(3)
+    # It notices a stop 3 s after the host's last sign of life, which may be a second old.
+    time.sleep(4)
     cluster.signal(signal.SIGSTOP, "host-1")
     if not first.goes_on_air():
         conclude(first.wait() == 4, "run refused to start without the host")

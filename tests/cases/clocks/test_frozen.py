@@ -588,7 +588,8 @@ def test_a_freeze_before_air_time_breaks_nothing():
     run = Run("run", "segments = 9\nspread_ms = 0\n" + STAND, *options)
     need(wait_for(lambda: "the cluster's run" in cluster.log("host-1"), 30), "host-1 got no run")
     # All but the spare collector are ready by then, and `run` waits 5 s for that one.
-    time.sleep(3)
+    # It notices a stop 3 s after the host's last sign of life, which may be a second old.
+    time.sleep(4)
     cluster.signal(signal.SIGSTOP, "host-1")
     thaws_at = time.monotonic() + FREEZE + 0.1
     run.on_air()
