@@ -103,3 +103,4 @@ and no longer bounds the work of `simulate` before the search.
 Cases B226 and J300 could not tell in a full run of e27ecbf7. They stopped a ready host 3 s after it got the run, and needed `run` not to
 notice before it fixes the start, 5 s after the last node is ready. But an idle link is heard only once a second, so it can close 2 s after
 the stop. `run` then rightly refused to start. Both now stop the host after 4 s, which leaves most of a second on either side.
+Case C39 had the same setup, and got the same change. A second reader, a model, had J300 and C39 check that the stop is not too late.

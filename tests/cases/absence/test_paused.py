@@ -147,6 +147,7 @@ def test_a_pause_through_a_whole_run_leaves_nothing_unreported():
     cluster.signal(signal.SIGSTOP, "host-1")
     if not first.goes_on_air():
         conclude(first.wait() == 4, "run refused to start without the host")
+    need("the run time is" not in cluster.log("host-1"), "host-1 was stopped too late")
     cluster.start("collector-3")
     need(silent_hosts(first.result()), "the pause hid no report")
     if CONTROL:

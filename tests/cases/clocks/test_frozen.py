@@ -593,6 +593,7 @@ def test_a_freeze_before_air_time_breaks_nothing():
     cluster.signal(signal.SIGSTOP, "host-1")
     thaws_at = time.monotonic() + FREEZE + 0.1
     run.on_air()
+    need("the run time is" not in cluster.log("host-1"), "host-1 was stopped too late")
     time.sleep(max(0, thaws_at - time.monotonic()))
     clock.put_forward(0 if CONTROL else -FREEZE)
     cluster.signal(signal.SIGCONT, "host-1")
