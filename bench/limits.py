@@ -76,7 +76,8 @@ def print_slow_commands(layercast: Path) -> None:
         counts = Path(folder) / "counts.csv"
         counts.write_text("sent,lost\n" + "25,25\n" * 4000 + "25,0\n25,-1\n" * 100_000)
         name = "`fit`: 204,000 counts, half of them negative"
-        print_cpu_of(name, layercast, "fit", counts, "--format", "counts", "--interval-ms", 10)
+        keys = "--format counts --interval-ms 10 --even-rows --surplus late".split()
+        print_cpu_of(name, layercast, "fit", counts, *keys)
 
 
 def cpu_seconds(pid: int) -> float:

@@ -1,6 +1,6 @@
 # J258: A late poll looks like an outage where the rate varies
 
-Status: open
+Status: fixed
 Found by: generated files, whose generators a model wrote.
 
 ## How it showed
@@ -14,7 +14,7 @@ Counts of `0,0,400` among rows of 100 to 300 give an outage of a second, with a 
 Three quiet seconds in one poll hold fewer packets than three mean ones, and so does an outage that a buffer partly
 bridged.
 
-## Fix
+## Tried first
 
 B243 and B244 mended steady rates, and brought the wrong files from 51 to 27. J345 mended most files in which the polls
 are missing. Of those, 200 in 3,628 are still refused, or get losses from `skips`.
@@ -29,10 +29,16 @@ No reader can tell, and we choose the cautious reading over a refusal. A sender 
 times, the first second is lost uncounted, and the second is polled late. Both give `0,0,400`. We read the outage, which cannot make a
 plan too small. A refusal would turn away every log whose outage a buffer partly bridged.
 
+## Fix
+
+We no longer choose. A silence is doubtful if the row that ends it has more than a usual row, and brings all that the slowest rows nearby would have
+sent. The file is then refused until `late_polls` is given. Other silences stay outages under either value, also one in which the sender was slower than
+in any of the 16 rows around it.
+
 ## Cost
 
-The error is on the cautious side.
+Such a file needs a key. The generated files were not counted again.
 
 ## Test
 
-`tests/cases`, case J258. It exits 1.
+`tests/cases`, case J258. It demanded one reading of a file that has two, and now demands each under its key.

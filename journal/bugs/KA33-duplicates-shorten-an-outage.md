@@ -1,10 +1,25 @@
 # KA33: Duplicates just after an outage shorten it
 
-Status: open
-Found by: a model's reading of the journal and the manual of c1d3c1c7. Its test is case KA33 of `tests/cases`.
+Status: fixed
+Found by: a model's reading of the journal and the manual of c1d3c1c7.
 
-- The fix of [F4](F4-negative-losses.md) left this.
-- Figures: four rows of `250,0` and then one of `250,500` read as 750 lost, where 1,000 are.
-- Akin, and not reproduced: A cut-off count of losses passes. Losses that a signal level marks are dropped if more are gaps. Times in whole numbers
-  give no lengths without a known heading.
-- Fix (not tried): Take the cautious reading, or refuse and name the key.
+## How it showed
+
+Four rows of `250,0` and then one of `250,500` read as 750 lost, where 1,000 were.
+
+## Cause
+
+A surplus was taken for late packets if a loss lay within two rows, and else for duplicates.
+
+## Fix
+
+That guess is gone. A surplus after any loss is refused until `surplus` says `late` or `duplicates`. The first report also named a cut-off count
+of losses, losses that a level marks, and whole times without a heading. Those were never reproduced, and were not tried now.
+
+## Cost
+
+Counts of a link that reorders or repeats packets need a key.
+
+## Test
+
+`tests/cases`, case KA33.

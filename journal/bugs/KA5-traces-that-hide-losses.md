@@ -1,12 +1,26 @@
 # KA5: Some traces hide their losses in silence
 
-Status: open
-Found by: a model's reading of the journal and the manual of c1d3c1c7. Its test is case KA5 of `tests/cases`.
+Status: fixed
+Found by: a model's reading of the journal and the manual of c1d3c1c7.
 
-- What happens: Other traces hide losses in silence: a list of the lost packets, a column of frame numbers, a whole turn of 16 bits, an outage at the
-  end without `sent`, rows that were never written, and a lone −1.
-- Sources: docs/traces.md, 41ad47af and 234ee3c5; K13.
-- Tried: A guard for each special shape.
-- Fix (not tried): Demand `sent` or times for sequence numbers. Refuse a trace with no loss at all unless a key confirms it.
-- Reproduced: a list of 1,000 lost packets reads as 1,000 received with no loss. A column of frame numbers was refused. The other shapes were not
-  tried.
+## How it showed
+
+A list of 1,000 lost packets read as 1,000 received with no loss. A column of frame numbers could do the same, and a lone −1 for "no report" passed
+for a late packet.
+
+## Cause
+
+Each is also the honest log of a walk that lost less. Guards knew only special shapes.
+
+## Fix
+
+A walk of sequence numbers that shows no loss needs `sent` or `first`. Any negative loss after a loss needs `surplus`, as in
+[KA33](KA33-duplicates-shorten-an-outage.md). Losses that leave no mark at all are [V120](V120-losses-that-leave-no-mark.md).
+
+## Cost
+
+A walk that truly lost nothing needs a key.
+
+## Test
+
+`tests/cases`, case KA5.

@@ -1,6 +1,6 @@
 # M119: Counts hide a key frame that every row has
 
-Status: open
+Status: fixed
 Found by: an independent tester of the files that users bring, who is a model.
 
 ## How it showed
@@ -12,9 +12,9 @@ replayed as 326 ms at most, so the plan took 127 slots for 135. This is what the
 
 Counts do not say when in a row its packets were sent, and without times they do not say how long the row was.
 
-## Fix
+## Tried first
 
-None is possible. Each of these files is byte for byte the honest log of two walks, which need different budgets.
+No reader can tell. Each of these files is byte for byte the honest log of two walks, which need different budgets.
 
 | File | One walk | The other, which we read |
 |---|---|---|
@@ -34,10 +34,16 @@ from 300 rows of a steady 200 packets a second:
 A refusal cannot single out such a file either. It would meet every log of counts, also those from the manual's own iperf3 command, until its owner
 set a key to say that the stream was steady. So `docs/traces.md` says what a log needs.
 
+## Fix
+
+The refusal after all, since a plan that is too small costs more than a key. Counts are refused if some row lost a part of its packets, or lost
+more than a mean row has and no time shows its length. `even_rows = true` gives the old reading. `slowest_rate` gives a bound: L lost packets last
+at most L / rate, and no longer than their row. Without times, a row may last as long as its packets take at the mean rate.
+
 ## Cost
 
-A plan can come out too small. A steady test stream avoids it, and so does a row for each packet.
+Nearly every trace of counts needs one more key.
 
 ## Test
 
-`tests/cases`, case M119, which is expected to fail.
+`tests/cases`, case M119, and `SlowPace.*`, which has both files of the table.

@@ -13,9 +13,10 @@ The fix of T942 spared a column of `skips`, any step within 10% of one that RTP 
 
 ## Fix
 
-`skips` spares nothing, and nor does a step of 1 in seconds since 1970. RTP needs the heading of a timestamp, and a step within 1.5%.
+`skips` spares nothing, and nor does a step of 1 in seconds since 1970.
 
-A `timestamp` in ms that is just 8, 16, 48 or 90 times too slow still passes for RTP. Refusing those would refuse every plain capture of RTP.
+At first any `timestamp` within 1.5% of RTP's step passed, so one in ms that was 8, 16, 48 or 90 times too slow did too. Now only its heading says that a
+column is RTP's, as `rtp.timestamp` does.
 
 ## Cost
 

@@ -81,6 +81,11 @@ class FitCommand : public Command {
     options.optional("--wrap-bits", wrap_bits_, "The sequence numbers' width, unless 16 or 32");
     options.flag("--replies", replies_, "Whether a number has a row for request and for reply");
     options.flag("--totals", totals_, "Whether the counts are running totals");
+    options.flag("--even-rows", even_rows_, "The packets of each row of counts were sent evenly");
+    options.optional("--slowest-rate", slowest_rate_,
+                     "Or else the fewest packets a second, as between key frames");
+    options.optional("--surplus", surplus_, "What a negative loss is: late or duplicates");
+    options.flag("--late-polls", late_polls_, "Whether a silence that may be a late poll is one");
     options.flag("--joined", joined_, "The files are pieces of one walk");
     options.flag("--restarts", restarts_, "Whether the sender started again between the pieces");
     options.flag("--short-outages", short_outages_, "No outage lasted a turn of a narrow counter");
@@ -138,6 +143,10 @@ class FitCommand : public Command {
     if (wrap_bits_) keys["wrap_bits"] = *wrap_bits_;
     if (replies_) keys["replies"] = *replies_;
     if (totals_) keys["totals"] = *totals_;
+    if (even_rows_) keys["even_rows"] = true;
+    if (slowest_rate_) keys["slowest_rate"] = *slowest_rate_;
+    if (surplus_) keys["surplus"] = *surplus_;
+    if (late_polls_) keys["late_polls"] = *late_polls_;
     if (joined_) keys["joined"] = true;
     if (restarts_) keys["restarts"] = *restarts_;
     if (short_outages_) keys["short_outages"] = true;
@@ -259,10 +268,11 @@ class FitCommand : public Command {
   std::vector<std::string> files_, where_;
   std::string format_;
   double interval_ms_ = 0;
-  std::optional<std::string> column_, skips_, empty_;
+  std::optional<std::string> column_, skips_, empty_, surplus_;
+  std::optional<double> slowest_rate_;
   std::optional<std::uint32_t> sent_, first_, wrap_bits_;
-  std::optional<bool> replies_, totals_, restarts_;
-  bool joined_ = false, short_outages_ = false;
+  std::optional<bool> replies_, totals_, restarts_, late_polls_;
+  bool joined_ = false, short_outages_ = false, even_rows_ = false;
   TraceReplay replay_;
   std::vector<RowCounts> counts_;
   std::optional<TraceFit> if_scattered_;

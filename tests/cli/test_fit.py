@@ -45,7 +45,9 @@ def test_a_short_trace_with_one_long_outage_gets_both_warnings(
     trace = tmp_path / "Tribüne süd.txt"
     received = [number for number in range(6000) if number % 20 and not 1000 < number < 1800]
     trace.write_text("\ufeff" + "\r\n".join(map(str, received)), encoding="utf-8")
-    done = layercast("fit", trace, "--format", "received-seq", "--interval-ms", 10)
+    done = layercast(
+        "fit", trace, "--format", "received-seq", "--interval-ms", 10, "--restarts=false"
+    )
     assert "the model and the replay disagree: one very long outage" in done.stdout
     assert "cannot support a promise of 99%" in done.stdout
     assert "assuming that packets 1 to 5999 were sent" in done.stderr
@@ -61,6 +63,7 @@ def test_several_files_are_spots_and_the_model_is_for_the_worst(
         tmp_path / "*.csv",
         "--format",
         "counts",
+        "--even-rows",
         "--interval-ms",
         1000,
     )
@@ -79,7 +82,7 @@ def test_counts_give_the_ends_that_an_outage_lies_between_and_no_measurement(
 ) -> None:
     trace = tmp_path / "walk.csv"
     trace.write_text("sent,lost\n" + "1000,100\n" * 40)
-    command = ("fit", trace, "--format", "counts", "--interval-ms", 10_000)
+    command = ("fit", trace, "--format", "counts", "--even-rows", "--interval-ms", 10_000)
     done, fit = layercast(*command), layercast.json(*command)
     assert "Outages last" not in done.stdout
     assert "10.0 ms, if they were spread evenly, and 2000.0 ms" in done.stdout
@@ -117,10 +120,14 @@ def test_the_line_offered_for_a_log_of_ping_keeps_its_prompt_replies_in_any_lang
     [
         (
             "a b,tx,rx\nx,9,9\ny,4,3\ny,8,6\n",
-            "counts --column sent=tx,received=rx --totals",
+            "counts --column sent=tx,received=rx --totals --slowest-rate 200 --surplus late",
             (2, 8),
         ),
-        ("a b,sent,lost\nx,9,9\ny,4,1\ny,8,2\n", "counts --totals false", (3, 12)),
+        (
+            "a b,sent,lost\nx,9,9\ny,4,1\ny,8,2\n",
+            "counts --totals false --even-rows --late-polls",
+            (3, 12),
+        ),
         (
             "a b,n\nx,9\ny,254\ny,1\ny,2\n",
             "received-seq --column n --wrap-bits 8 --short-outages",

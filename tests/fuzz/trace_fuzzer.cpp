@@ -6,7 +6,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   using namespace layercast;
   for (const TraceOptions& options :
        {TraceOptions{}, TraceOptions{.sent = 20, .first = 5, .wrap_bits = 8},
-        TraceOptions{.column = "2", .where = {{"1", "!0"}}}, TraceOptions{TraceFormat::kCounts},
+        TraceOptions{.column = "2", .where = {{"1", "!0"}}},
+        TraceOptions{.format = TraceFormat::kCounts, .even_rows = true},
         TraceOptions{TraceFormat::kOneIsLost},
         TraceOptions{.column = "2", .skips = "1", .interval_ms = 20, .wrap_bits = 8},
         TraceOptions{.format = TraceFormat::kOneIsLost,
@@ -16,7 +17,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
         .where = {{"3", "a"}}},
         TraceOptions{.format = TraceFormat::kCounts,
         .interval_ms = 20,
-        .counts = {{"sent", "4"}, {"lost", "2"}}}}) {
+        .counts = {{"sent", "4"}, {"lost", "2"}},
+        .late_polls = true,
+        .surplus = Surplus::kLate,
+        .slowest_rate = 100}}) {
     try {
       std::vector<std::string> notes;
       ensure(!read_trace_table({as_text({data, size}), "fuzz.txt", notes}, options).lost.empty());

@@ -20,8 +20,10 @@ def ask(*words, timeout=None):
     return json.loads(done.stdout or "{}") | {"status": done.returncode, "stderr": done.stderr}
 
 
-def fit(files, form, *options, interval=None):
+def fit(files, form, *options, interval=None, even_rows=True):
     files = files if isinstance(files, list) else [files]
+    if form == "counts" and even_rows:
+        options = (*options, "--even-rows")
     return ask(
         "fit",
         *files,

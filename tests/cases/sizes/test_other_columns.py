@@ -1,7 +1,7 @@
 """Columns beside the sizes that say nothing against them."""
 
 from cases.harness.case import CONTROL, write
-from cases.harness.tables import judge, kbps_of, ladder, plan_sizes, rates_of, sum_up
+from cases.harness.tables import ask, judge, kbps_of, ladder, plan_sizes, rates_of, sum_up
 from cases.marks import case
 
 
@@ -18,4 +18,22 @@ def test_frames_ticks_and_minutes_are_no_seconds():
         rows = (f"{'x' if CONTROL else cell(at)},{row[0]}" for at, row in enumerate(sizes))
         answer = plan_sizes(write("sizes.csv", [f"{heading},layer1", *rows]), ["layer1"])
         judge(heading, answer, rates_of, kbps_of(sizes)[:1], may_refuse=False)
+    sum_up()
+
+
+@case("V122")
+def test_rows_that_last_otherwise_than_a_segment_are_refused():
+    """However a table gives their length, and also if it numbers them."""
+    rows = ladder(12)
+    for heading, cells in (
+        ("EXTINF", lambda row: 1),
+        ("seconds", lambda row: 1),
+        ("start,end", lambda row: f"{row},{row + 1}"),
+        ("segment,duration", lambda row: f"{row},1"),
+    ):
+        lines = (f"{cells(at)},{row[0]}" for at, row in enumerate(rows))
+        table = write("sizes.csv", [f"{heading},base", *lines])
+        right = kbps_of(rows)[:1]
+        judge(heading, plan_sizes(table, ["base"]), rates_of, right, may_refuse=False)
+        judge(f"{heading} at 2 s", ask("plan", "s.toml", "--set=segment_ms=2000"), rates_of, None)
     sum_up()

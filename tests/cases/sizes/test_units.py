@@ -84,7 +84,10 @@ loss = 0.01
         write("sizes.csv", [title, "layer1,layer2", *ROWS])
         return call("plan", write("s.toml", SCENARIO)).returncode != 2
 
-    need(is_read("# Final 2024") and not is_read("# Final, kB per segment"), "the controls failed")
+    need(
+        is_read("# Final 2024, in bytes") and not is_read("# Final, kB per segment"),
+        "the controls failed",
+    )
     read = [title for title in TITLES if is_read(title)]
     conclude(not read, f"read as bytes under {read}")
 

@@ -132,7 +132,7 @@ def test_the_replay_is_no_milder_than_the_walk():
         return flags
 
     PACKETS = '{ file = "t.txt", format = "1-is-lost", interval_ms = 4 }'
-    COUNTS = '{ file = "c.csv", format = "counts", interval_ms = 1000 }'
+    COUNTS = '{ file = "c.csv", format = "counts", even_rows = true, interval_ms = 1000 }'
     for run, (name, flags, keys) in enumerate(
         [
             ("an outage of 1 s every 25 s", walk(250, 6250), ""),
@@ -211,7 +211,9 @@ def test_a_negative_loss_takes_back_no_old_losses():
             ["sent,lost"] + ["25,25"] * (rows // 51) + ["25,0", f"25,{loss}"] * (25 * rows // 51)
         )
         done, work = counted(
-            "fit", write("c.csv", table), "--format", "counts", "--interval-ms", 10
+            "fit",
+            write("c.csv", table),
+            *"--format counts --interval-ms 10 --even-rows --surplus late".split(),
         )
         record(f"{rows:,} rows with {loss}", done.returncode in (0, 2), f"status {done.returncode}")
         return work
@@ -222,7 +224,7 @@ def test_a_negative_loss_takes_back_no_old_losses():
     rows = ["sent,lost"] + ["250,3", "250,-1"] * 30
     judge(
         "a packet that is one row late",
-        fit(write("c.csv", rows), "counts"),
+        fit(write("c.csv", rows), "counts", "--surplus=late"),
         lost_of,
         (60, 15000),
         may_refuse=False,
@@ -368,13 +370,17 @@ def test_a_varying_rate_is_told_from_missing_and_doubled_rows():
 def test_a_late_poll_is_no_outage_where_the_rate_varies():
     """A late poll must be no outage where the rate varies."""
 
-    def walk(stall):
+    def walk(stall, *options):
         sent = [100, 300, 150, 250] * 25 + stall + [200, 100, 300, 200] * 25
         file = write("walk.csv", ["sent,lost", *(f"{count},{count // 50}" for count in sent)])
-        return fit(file, "counts"), lost_of, (sum(sent) // 50, sum(sent))
+        return fit(file, "counts", *options), lost_of, (sum(sent) // 50, sum(sent))
 
     control(*walk([0, 0, 600]))
-    judge("three quiet seconds in one poll", *walk([0, 0, 400]), may_refuse=False)
+    judge("three quiet seconds in one poll", *walk([0, 0, 400]))
+    judge("with the key", *walk([0, 0, 400], "--late-polls"), may_refuse=False)
+    for stall, key in ([0, 0, 400], "--late-polls=false"), ([0, 0, 0, 200], "--late-polls"):
+        answer, _, logged = walk(stall, key)
+        judge(f"an outage, {key}", answer, lost_of, logged, may_refuse=False, is_near=tuple.__gt__)
     sum_up()
 
 
@@ -384,13 +390,16 @@ def test_late_packets_do_not_stay_lost():
     row.
     """
 
-    def walk(rows_late):
+    def walk(rows_late, *options):
         losses = [50] + [0] * 9 + ([2] + [0] * rows_late + [-2]) * 20
         file = write("walk.csv", ["sent,lost", *(f"200,{lost}" for lost in losses)])
-        return fit(file, "counts"), lost_of, (50, 200 * len(losses))
+        return fit(file, "counts", *options), lost_of, (50, 200 * len(losses))
 
-    control(*walk(1))
-    judge("two are late for three rows", *walk(3), may_refuse=False)
+    judge("two are late for three rows", *walk(3))
+    judge("with the key", *walk(3, "--surplus=late"), may_refuse=False)
+    totals = write("totals.csv", ["sent,lost", *(f"{200 * n},{n % 2 * 2}" for n in range(1, 61))])
+    answer = fit(totals, "counts", "--totals", "--surplus=late")
+    judge("totals that lose nothing", answer, lost_of, (0, 12000), may_refuse=False)
     sum_up()
 
 

@@ -283,7 +283,9 @@ def test_a_list_of_lost_packets_under_a_comment_is_no_list_of_arrivals():
     """A list of the lost packets whose heading is a comment must not be read as one of arrivals."""
 
     def walk(comment):
-        return fit(write("t.csv", [comment, *map(str, range(1000, 1300))]), "received-seq")
+        return fit(
+            write("t.csv", [comment, *map(str, range(1000, 1300))]), "received-seq", "--sent=300"
+        )
 
     control(walk("# none was lost"), lost_of, (0, 300))
     for comment in "# lost_seq", "# Missing packets":

@@ -434,14 +434,11 @@ def test_the_manuals_recipes_keep_an_outage_whole():
 
 @case("M106")
 def test_a_slow_spell_is_no_missing_rows():
-    """With `skips`, a sender's slow spell must not be read as missing rows."""
-
-    def flags(slow_rate):
-        rates = [slow_rate if 50 <= second < 58 else 50 for second in range(120)]
-        rows = [f"{second},0" for second, rate in enumerate(rates) for _ in range(rate)]
-        file = write("walk.csv", ["time,lost", *rows])
-        return fit(file, "1-is-lost", "--column=lost", "--skips=time"), lost_of, (0, len(rows))
-
-    control(*flags(50))
-    judge("20 rows a second for 8 s", *flags(20))
+    """A slow spell and a fade give one file. It is refused, and each has a key that reads it."""
+    rates = [20 if 50 <= second < 58 else 50 for second in range(120)]
+    rows = [f"{second},0" for second, rate in enumerate(rates) for _ in range(rate)]
+    walk = write("walk.csv", ["time,lost", *rows]), "1-is-lost", "--column=lost"
+    judge("20 rows a second for 8 s", fit(*walk), lost_of, None)
+    judge("a slow spell", fit(*walk, "--where=time=!none"), lost_of, (0, 5760), may_refuse=False)
+    judge("a fade", fit(*walk, "--skips=time"), lost_of, (240, 6000), may_refuse=False)
     sum_up()

@@ -190,6 +190,8 @@ def test_a_sender_that_restarts_ahead_has_lost_nothing():
     walk = write("t.txt", [*before, *after])
     judge("the numbers alone", fit(walk, "received-seq"), lost_of, (0, 30000))
     judge("with `sent`", fit(walk, "received-seq", "--sent", 30000), lost_of, (0, 30000))
+    for key in "--restarts=false", "--sent=32000":
+        judge(key, fit(walk, "received-seq", key), lost_of, (2000, 32000), may_refuse=False)
     pieces = [write("a.txt", before), write("b.txt", after)]
     answer = fit(pieces, "received-seq", "--joined", "--restarts")
     judge("split there", answer, lost_of, (0, 30000), may_refuse=False)

@@ -122,13 +122,18 @@ def test_key_frames_shorten_no_outage_in_counts():
 def test_a_key_frame_in_every_row_shortens_no_outage():
     """An outage between two key frames must keep its length in counts that are all alike."""
 
-    def counts(key_frame):
+    def counts(key_frame, *options):
         times = [*range(0, 990, 10)] + [990] * key_frame
         rows = [f"{len(times)},{sum(is_dead(1000 * s + ms) for ms in times)}" for s in range(30)]
-        return fit(write("walk.csv", ["sent,lost", *rows]), "counts"), longest_of, 400
+        return (
+            fit(write("walk.csv", ["sent,lost", *rows]), "counts", *options, even_rows=False),
+            longest_of,
+            400,
+        )
 
-    control(*counts(1))
     judge("key frames of 100 packets", *counts(100))
+    judge("with the rate between them", *counts(100, "--slowest-rate=100"), may_refuse=False)
+    judge("a steady stream", *counts(1, "--even-rows"), may_refuse=False)
     sum_up()
 
 

@@ -40,6 +40,7 @@ def test_no_time_gives_way_to_a_wrong_interval():
     for heading, cell, true_ms, wrong_ms, *options in (
         ("time", lambda row: 100 * row, 100, 10, "--skips=time"),
         ("time", lambda row: 1000 * row, 1000, 20),
+        ("timestamp", lambda row: 160 * row, 160, 20),
         ("timestamp", lambda row: 1_800_000_000 + row, 1000, 20),
     ):
         right = burst_of(walk("time_ms", lambda row, ms=true_ms: ms * row, interval=true_ms))
@@ -59,4 +60,17 @@ def test_a_name_in_a_heading_is_no_unit():
     ):
         answer = walk("time" if CONTROL else heading, lambda row, step=step: round(step * row, 2))
         judge(heading, answer, burst_of, right, may_refuse=False)
+    sum_up()
+
+
+@case("V121")
+def test_times_since_1970_contradict_an_interval_in_seconds():
+    """In ms they step as µs would, at an interval that is a thousand times too short."""
+    right = burst_of(walk("time_ms", lambda row: 20 * row))
+    for scale in 1, 1000:
+        times = [scale * (1_773_500_000_000 + 20 * row) for row in range(3000)]
+        judge("0.02 for 20", walk("time", times.__getitem__, interval=0.02), burst_of, right)
+        judge("20", walk("time", times.__getitem__), burst_of, right, may_refuse=False)
+    answer = walk("time_us", lambda row: 1_773_500_000_000 + 20_000 * row)
+    judge("µs since a boot", answer, burst_of, right, may_refuse=False)
     sum_up()

@@ -99,6 +99,18 @@ void move_presumed_losses(std::vector<TraceFile>& pieces) {
   }
 }
 
+// Numbers without a gap are also those of frames, or a list of the packets that one outage lost.
+void refuse_numbers_without_a_gap(const std::string& source, RowCounts walk,
+                                  const TraceOptions& options) {
+  if (options.format != TraceFormat::kReceivedSeq || walk.lost > 0) return;
+  if (options.sent || options.first || options.restarts == true) return;
+  throw BadInput(
+      source +
+      ": shows no loss at all, as the numbers of frames or of the lost packets would. If "
+      "they are those of the packets that arrived, say what was sent, with `sent` "
+      "(--sent) or `first` (--first)");
+}
+
 TraceOptions read_options(const Setting& trace) {
   const auto format = static_cast<TraceFormat>(trace["format"].choice(kTraceFormatNames));
   const auto for_format = [&](std::string_view key, TraceFormat only) {
@@ -127,14 +139,27 @@ TraceOptions read_options(const Setting& trace) {
   if (const Setting key = for_format("first", kNumbered)) options.first = key.whole(0, UINT32_MAX);
   if (const Setting key = for_format("wrap_bits", kNumbered)) options.wrap_bits = key.whole(2, 53);
   if (const Setting key = for_format("replies", kNumbered)) options.replies = key.flag();
-  if (const Setting key = for_format("totals", TraceFormat::kCounts)) options.totals = key.flag();
+  constexpr TraceFormat kCounts = TraceFormat::kCounts;
+  if (const Setting key = for_format("totals", kCounts)) options.totals = key.flag();
+  if (const Setting key = for_format("late_polls", kCounts)) options.late_polls = key.flag();
+  if (const Setting key = for_format("even_rows", kCounts)) options.even_rows = key.flag();
+  if (const Setting key = for_format("slowest_rate", kCounts)) {
+    if (options.even_rows) key.refuse("cannot stand beside even_rows");
+    options.slowest_rate = key.number({1000 / kMaxIntervalMs, 1000 / kMinIntervalMs});
+  }
+  if (const Setting key = for_format("surplus", kCounts)) {
+    constexpr std::array<std::string_view, 2> kMeanings{"late", "duplicates"};
+    options.surplus = static_cast<Surplus>(key.choice(kMeanings));
+  }
   if (const Setting key = trace["short_outages"]) {
     if (!options.wrap_bits) key.refuse("applies only beside wrap_bits");
     options.short_outages = key.flag();
   }
   if (const Setting key = trace["restarts"]) {
-    if (!trace["joined"] || !trace["joined"].flag()) key.refuse("applies only to joined files");
     options.restarts = key.flag();
+    const bool is_joined = trace["joined"] && trace["joined"].flag();
+    if (!is_joined && (*options.restarts || format != kNumbered))
+      key.refuse("applies only to joined files");
   }
   return options;
 }
@@ -159,7 +184,7 @@ std::string column_name(const Setting& column) {
 TraceRequest read_trace_request(const Setting& trace, const Path& directory) {
   trace.allow_only({"file", "format", "interval_ms", "column", "where", "sent", "first",
                     "wrap_bits", "replies", "totals", "joined", "skips", "empty", "restarts",
-                    "short_outages"});
+                    "short_outages", "even_rows", "slowest_rate", "surplus", "late_polls"});
   TraceRequest request{.directory = directory, .options = read_options(trace)};
   for (const Setting& file : trace["file"].list(kMaxTraceFiles))
     request.files.push_back(file.text());
@@ -223,6 +248,7 @@ TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
     source += (source.empty() ? "" : "; ") + sources[i];
     counts = {counts.sent + files[i].counts.sent, counts.lost + files[i].counts.lost};
     if (request.joined && i + 1 < files.size()) continue;
+    refuse_numbers_without_a_gap(source, counts, options);
     if (counts.sent != std::ssize(walk) || counts.lost != std::ranges::count(walk, 1)) {
       notes.push_back(fmt::format(
           "{}: {} of its {} are lost. It is replayed by time, as {} at even steps.", source,

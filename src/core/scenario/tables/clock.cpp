@@ -242,13 +242,18 @@ class ClockColumn {
              heading_has(R"(^(start|begin|end)\W*$)")));
   }
 
-  // RTP's timestamp has 90 to a millisecond for video, and 8, 16 or 48 for sound.
-  bool counts_own_ticks(double step) const {
-    const auto fits = [&](int rate) {
-      return std::abs(step / (rate * options_.interval_ms) - 1) < 0.015;
-    };
-    return has_own_unit(table_, column_) ||
-           (heading_has(R"(stamp|^ts\b)") && std::ranges::any_of(std::array{8, 16, 48, 90}, fits));
+  // A count since 1970 fits an interval that is a thousand times too short, as a count of the next
+  // smaller unit since a boot.
+  void refuse_doubtful_unit(double unit_ms) const {
+    if (are_whole_ || !is_time_ || !may_count_from_1970(1000 * unit_ms)) return;
+    refuse(fmt::format(
+        "steps by about {} ms if it counts from 1970, but `{}` is {}. Correct that, or put the "
+        "column's unit in its heading, as in `time_us`",
+        to_text(1000 * options_.interval_ms), interval_key(), to_text(options_.interval_ms)));
+  }
+
+  const char* interval_key() const {
+    return options_.format == TraceFormat::kSegments ? "segment_ms" : "interval_ms";
   }
 
   // Sets `interval_`. False if the column is no clock.
@@ -273,6 +278,7 @@ class ClockColumn {
       interval_ = options_.interval_ms / unit_ms;
       clock_.is_time = std::ranges::any_of(
           steps, [&](double step) { return step < slack * interval_ && interval_ < slack * step; });
+      if (clock_.is_time && !has_unit && unit_ms <= 1) refuse_doubtful_unit(unit_ms);
       if (clock_.is_time) return true;
     }
     const bool has_sets = !are_whole_ && settle_sets();
@@ -290,12 +296,11 @@ class ClockColumn {
       interval_ = std::min(interval_, own);  // Of the clock and the interval, the slower holds.
       if (clock_.is_time) return true;
       const bool numbers_rows = clock_.counts && !may_count_from_1970(1000);
-      if (unit_ms == 0 && !are_whole_ && !numbers_rows && !counts_own_ticks(own)) {
+      if (unit_ms == 0 && !are_whole_ && !numbers_rows && !has_own_unit(table_, column_)) {
         refuse(fmt::format(
             "steps by {:.4g}, which is not the {} ms of `{}` in s, ms, µs or ns. Correct that, or "
             "if it has a unit of its own, put `ticks` in its heading",
-            own, to_text(options_.interval_ms),
-            options_.format == TraceFormat::kSegments ? "segment_ms" : "interval_ms"));
+            own, to_text(options_.interval_ms), interval_key()));
       }
       if (unit_ms > 0 && !is_vouched_for(table_, column_, options_)) {
         refuse(
@@ -597,7 +602,7 @@ std::optional<double> stated_unit_ms(const Table& table, std::size_t column) {
   // The shortest symbols are also parts of names, so they count only where a unit stands.
   constexpr std::array<std::pair<const char*, double>, 4> kUnits{
       {{R"(\b(ms|msecs?|millis\w*)\b)", 1},
-       {R"((^|[ (\[/])us( since|[)\]]| *$)|(µ|μ)s\b|(\bu|µ|μ)secs?\b|\bmicros)", 1e-3},
+       {R"((^|[ (\[/])us( since|[)\]]| *$)|(µ|μ)s\b|(\bu|µ|μ)secs?\b|\bmicros|\bmactime\b)", 1e-3},
        {R"((^|[ (\[/])ns( since|[)\]]| *$)|\b(nsecs?|nanos\w*)\b)", 1e-6},
        {R"((^|[ (\[/])s( since|[)\]]| *$)|\b(secs?|seconds?)\b)", 1000}}};
   const std::string label = table.label(column);

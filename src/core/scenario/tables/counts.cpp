@@ -59,14 +59,22 @@ static bool wanders(const Table& table, std::size_t column) {
 using CountColumns = std::map<std::string, std::size_t>;
 
 static void refuse_doubtful_totals(const Table& table, const CountColumns& columns,
-                                   std::optional<bool> totals) {
+                                   const TraceOptions& options) {
+  const std::optional<bool> totals = options.totals;
+  // Late packets take a total of losses down again.
+  const bool losses_may_fall = totals == true && options.surplus;
   for (const auto& [count, column] : columns) {
     if (totals == false || !table.rises(column)) continue;
     for (const auto& [other_count, other] : columns) {
       if (table.rises(other) || !wanders(table, other)) continue;
-      table.refuse(
-          table.describe(column) + " looks like running totals, but " + table.describe(other) +
-          " does not; make them alike, or add totals = false (--totals=false) if neither is");
+      if (other_count == "lost" && losses_may_fall) continue;
+      table.refuse(fmt::format(
+          "{} looks like running totals, but {} does not; make them alike, or add totals = false "
+          "(--totals=false) if neither is{}",
+          table.describe(column), table.describe(other),
+          other_count == "lost"
+              ? R"(. If late packets lower it, add totals = true and surplus = "late" (--totals --surplus late))"
+              : ""));
     }
     if (!totals)
       table.refuse(table.describe(column) +
@@ -278,30 +286,43 @@ static void refuse_minus_one(const Table& table, const std::vector<RowCounts>& r
     if (rows[row].lost != -1 || rows[row].sent == 0) continue;
     if (lost > 0 && (row + 1 == rows.size() || rows[row + 1].lost != -1)) continue;
     table.refuse(
-        fmt::format("{} is -1, which may stand for no report. Write the row's packets as lost, or "
-                    R"(if one came late or twice, add where = {{ {} = "!none" }} (--where))",
-                    table.describe(column), column + 1),
+        fmt::format(
+            "{} is -1, which may stand for no report. Write the row's packets as lost, or "
+            R"(if one came late or twice, add surplus = "late" or "duplicates" (--surplus))",
+            table.describe(column)),
         row);
   }
 }
 
-// A receiver takes a loss back if the packet was only late. Beyond that it counted a duplicate.
-static void take_back_late_packets(const Table& table, std::vector<RowCounts>& intervals) {
-  constexpr std::size_t kMostRowsLate = 2;
+// A negative loss is a late packet, which mends an earlier loss, or a duplicate, which mends none.
+static void settle_surplus(const Table& table, std::vector<RowCounts>& intervals,
+                           std::optional<Surplus> surplus) {
   const double usual = usual_packets(intervals);  // A silent row may still get late packets.
   std::int64_t duplicates = 0;
+  std::vector<std::int64_t*> unmended;
   for (std::size_t row = 0; row < intervals.size(); ++row) {
     std::int64_t& lost = intervals[row].lost;
-    for (std::size_t back = 1; lost < 0 && back <= std::min(row, kMostRowsLate); ++back) {
-      const std::int64_t late = std::min(-lost, intervals[row - back].lost);
-      intervals[row - back].lost -= late;
-      lost += late;
-    }
     if (intervals[row].sent < 0)
       table.refuse("the count restarts; split the file here and give `joined`", row);
-    table.check_limit(intervals[row].sent, kMaxTracePackets, "packet");
+    table.check_limit(std::max(intervals[row].sent, -lost), kMaxTracePackets, "packet");
+    if (lost < 0 && !unmended.empty() && !surplus) {
+      table.refuse(
+          fmt::format(
+              R"(received {} more than were sent. If those make up for earlier losses, )"
+              R"(add surplus = "late" (--surplus late). If they may have come twice, add )"
+              R"(surplus = "duplicates". If the row had no report, write its packets as lost)",
+              counted(-lost, "packet")),
+          row);
+    }
+    while (lost < 0 && !unmended.empty() && surplus == Surplus::kLate) {
+      const std::int64_t late = std::min(-lost, *unmended.back());
+      lost += late;
+      *unmended.back() -= late;
+      if (*unmended.back() == 0) unmended.pop_back();
+    }
+    if (lost > 0) unmended.push_back(&lost);
     if (lost > intervals[row].sent ||
-        -2.0 * lost > std::max<double>(intervals[row].sent, usual) + 1)
+        (!surplus && -2.0 * lost > std::max<double>(intervals[row].sent, usual) + 1))
       table.refuse("has more lost or received than were sent", row);
     duplicates -= std::min<std::int64_t>(lost, 0);
     lost = std::max<std::int64_t>(lost, 0);
@@ -324,7 +345,7 @@ TraceFile read_counts(Table& table, const TraceOptions& options) {
     return fate == RowFate::kUnsaid && options.empty == EmptyRow::kLost ? RowFate::kLost : fate;
   });
   take_out_empty_counts(table, columns, options);
-  refuse_doubtful_totals(table, columns, options.totals);
+  refuse_doubtful_totals(table, columns, options);
   for (const std::size_t column : steady_counts(columns)) {
     if (options.totals != false) refuse_reversed_totals(table, column);
   }
@@ -332,12 +353,14 @@ TraceFile read_counts(Table& table, const TraceOptions& options) {
   const RowCounts last = intervals.back();
   if (options.totals == true) take_differences(table, intervals, options);
   leave_out_sums(table, intervals, options.totals == true);
-  if (columns.contains("lost") && options.totals != true &&
-      !is_vouched_for(table, columns["lost"], options))
+  std::optional<Surplus> surplus = options.surplus;
+  if (!surplus && columns.contains("lost") && is_vouched_for(table, columns["lost"], options))
+    surplus = Surplus::kDuplicates;
+  if (columns.contains("lost") && options.totals != true && !surplus)
     refuse_minus_one(table, intervals, columns["lost"]);
   table.check_limit(table.unread.size(), kMaxTableColumns, "column");
   for (const std::size_t column : table.unread) refuse_marks(table, column, intervals);
-  take_back_late_packets(table, intervals);
+  settle_surplus(table, intervals, surplus);
   TraceFile trace = replay_of(intervals, table, options);
   trace.column = fmt::to_string(fmt::join(described, ", "));
   if (options.totals == true) trace.join.totals = last;

@@ -135,6 +135,14 @@ TraceFile replay_of(const std::vector<RowCounts>& intervals, const Table& table,
   const double usual = usual_packets(intervals);
   trace.join.packets_a_row = usual > 0 ? usual : options.after.packets_a_row;
   const Silences silences = settle_late_counts(rows, trace.join.packets_a_row, options);
+  if (silences.doubtful) {
+    table.refuse(fmt::format(
+        "counts nothing after about {:.0f} s, where its rate varies too much to tell a late poll "
+        "from an outage. If the next row holds all that was sent meanwhile, add late_polls = true "
+        "(--late-polls), and if some may be lost uncounted, late_polls = false "
+        "(--late-polls=false)",
+        *silences.doubtful * options.interval_ms / 1000));
+  }
   if (silences.skipped != nullptr && !options.skips)
     refuse_skip(table, *clock, *silences.skipped, options.interval_ms);
   constexpr auto kIsOutage = " sent nothing, which is read as an outage";
@@ -146,13 +154,13 @@ TraceFile replay_of(const std::vector<RowCounts>& intervals, const Table& table,
     trace.join.readings = last_readings(table, *clock);
   }
 
+  if (!options.scatters_losses) time_losses(rows, clock && clock->is_time, table, options);
   for (const TimedCounts& row : rows) {
     trace.counts = {trace.counts.sent + row.sent, trace.counts.lost + row.lost};
     trace.intervals += row.length;
     table.check_limit(trace.counts.sent, kMaxTracePackets, "packet");
   }
   if (trace.counts.sent == 0) table.refuse("has no packet; if all is lost, give `sent`");
-  if (!options.scatters_losses) stretch_to_slow_pace(rows);
   const std::optional<double> rate = even_rate(rows, trace.counts.sent / trace.intervals);
   for (TimedCounts& row : rows) row.length = rate ? *rate * row.length : row.sent;
   const std::vector<bool> come_last = losses_come_last(rows);

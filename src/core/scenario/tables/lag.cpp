@@ -10,7 +10,7 @@
 namespace layercast::inline scenario {
 namespace {
 
-constexpr double kMostOfARow = 0.75;
+constexpr double kMostOfARow = 0.75, kMostBlur = 2.5;
 constexpr double kStretch = 128;  // Places, within which a steady sender meets its floor.
 // By how much a step may be off: the interval, as two crystals differ, and one that was measured.
 constexpr double kDriftOfClocks = 0.0005, kDoubtOfAStep = 0.005;
@@ -60,8 +60,8 @@ class Floor {
     return met >= share * stretches;
   }
 
-  MissingRows missing_rows(bool shows_each_row) const {
-    constexpr double kMostBlur = 2.5;
+  // Unless the clock `may_gain` on the sender, a floor that rises slowly has lost rows too.
+  MissingRows missing_rows(bool shows_each_row, bool may_gain = true) const {
     std::vector<double> delays;
     double longest_delay = 0;  // In places, until it was made up for.
     for (std::size_t at = 0, began = 0; at < ticks_.size(); ++at) {
@@ -87,7 +87,7 @@ class Floor {
         missing.before[at] = std::round((rise - drift) * (1 - doubt_));
         explained += missing.before[at] / (1 - doubt_) + drift;
       } else {
-        explained += std::clamp(rise, 0.0, 2 * drift);
+        explained += may_gain ? std::clamp(rise, 0.0, 2 * drift) : drift / (1 - doubt_);
       }
     }
     return missing;
@@ -248,7 +248,15 @@ MissingRows find_missing_rows(Ticks ticks) {
   const bool shows_each_row = step > 1 / 1.5 && step < 1.5;
   const double pause = shows_each_row ? step : std::max(usual_pause(ticks), 1.0);
   std::optional<MissingRows> missing;
-  if (const auto floor = steady_floor(ticks, pause)) missing = floor->missing_rows(shows_each_row);
+  if (const auto floor = steady_floor(ticks, pause)) {
+    missing = floor->missing_rows(shows_each_row);
+    // A blurred clock cannot tell its own drift from single rows that are missing now and then.
+    if (!shows_each_row && floor->step() == 1) {
+      MissingRows with_drift = floor->missing_rows(false, false);
+      if (sum_of(with_drift.before) > sum_of(missing->before) + kMostBlur)
+        missing = std::move(with_drift);
+    }
+  }
   if (shows_each_row) {
     // The even step is the sender's, or only the tick of its clock. The simpler story is believed.
     const Floor floor(ticks, step, kDoubtOfAStep, pause);

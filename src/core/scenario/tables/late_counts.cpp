@@ -112,6 +112,16 @@ class LateCounts {
     return begin + 1;
   }
 
+  // With the row that ends it, a silence has received all that the sender sends at its slowest.
+  bool may_be_late_poll(Range silence, const RateNearby& before) const {
+    silence.end += is_silent(silence.end - 1);
+    const TimedCounts sum = sum_of(silence);
+    const RateNearby after = rate_beside(silence.end, kNear);
+    const double least = std::min(before.least, after.least);
+    return kNearly * sum.sent > std::max(before.usual, after.usual) &&
+           sum.sent >= least * sum.length && sum.sent - sum.lost > least * (sum.length - 0.5);
+  }
+
   std::size_t settle_silence(std::size_t begin, const RateNearby& before) {
     constexpr double kLeastSilence = 8;    // Packets. Fewer may be none by chance.
     constexpr std::size_t kMostEarly = 2;  // Rows, which a recording may have before its sender.
@@ -140,6 +150,14 @@ class LateCounts {
     const bool is_excused =
         skipped == nullptr && !is_last && (is_early || is_read_twice || is_by_chance);
     if (is_excused || owed < rate.usual / 2) owed = 0;
+    if (owed > 0 && !is_last && may_be_late_poll({begin, end}, before)) {
+      if (!options_.late_polls && !silences_.doubtful) silences_.doubtful = begin;
+      if (options_.late_polls == true) {
+        end += is_silent(end - 1);
+        share_time({begin, end}, rate);
+        return end;
+      }
+    }
     if (is_last && options_.sent) owed = std::max<double>(*options_.sent - packets_, 0);
     owed = std::min(std::round(owed), 2.0 * kMaxTracePackets);
     for (std::size_t at = 0; at < silent.size(); ++at) {

@@ -26,6 +26,8 @@ struct Silences {
   std::size_t at_end = 0;
   std::int64_t lost_at_end = 0;
   const SkippedRows* skipped = nullptr;  // The first of them that the table lacks.
+  // The first that a slow spell of the sender and a late poll would explain too.
+  std::optional<std::size_t> doubtful;
 };
 
 // Rows that share packets get to share their time, by how many each has. The packets that silent

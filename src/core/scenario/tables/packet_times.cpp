@@ -106,17 +106,44 @@ void stretch_to_clock(const Table& table, const RowClock& clock, TraceFile& trac
   trace.intervals = trace.lost.size() / rate;
 }
 
+bool shows_time(const std::optional<RowClock>& clock) {
+  return clock && (clock->is_time || !clock->counts);
+}
+
 // A narrow counter reads the same after an outage that is longer by a whole turn.
 void refuse_unseen_turns(const Table& table, const TraceOptions& options,
                          const std::optional<RowClock>& clock) {
   if (options.wrap_bits.value_or(16) >= 16 || options.sent || options.short_outages) return;
   const std::int64_t turn = 1LL << *options.wrap_bits;
-  if (clock && (clock->is_time || !clock->counts) && 2 * std::max(clock->pause, 8.0) <= turn)
-    return;
+  if (shows_time(clock) && 2 * std::max(clock->pause, 8.0) <= turn) return;
   table.refuse(fmt::format(
       "the numbers come round every {} packets, or {} s, so they hide most of a longer outage. "
       "Give `sent` (--sent), or if no outage was that long, short_outages = true (--short-outages)",
       turn, to_text(turn * options.interval_ms / 1000)));
+}
+
+// A sender that starts again a little ahead leaves the gap of an outage. Only a time or `sent`
+// shows which it was. That matters where the gap is far longer than any other, and so sets the
+// budget.
+void refuse_lone_gap(const Table& table, const TraceFile& trace) {
+  constexpr std::uint64_t kInSequence = 100;  // RFC 3550's MAX_MISORDER.
+  std::uint64_t longest = 0, next = 0, reached = 0;
+  std::size_t after = 0;
+  for (std::size_t row = 0; row < trace.packets.size(); ++row) {
+    const Range packets = trace.packets[row];
+    const std::uint64_t gap = reached > 0 ? std::max(packets.begin, reached) - reached : 0;
+    // Packets that come late may fill it.
+    const std::uint64_t lost = std::ranges::count(std::span(trace.lost).subspan(reached, gap), 1);
+    next = std::max(next, std::min(longest, lost));
+    if (lost > longest) std::tie(longest, after) = std::pair(lost, row);
+    reached = std::max(reached, packets.end);
+  }
+  if (longest <= std::max(kInSequence, 2 * next)) return;
+  table.refuse(fmt::format("follows a gap of {}, far longer than any other. If that was an outage, "
+                           "give `sent`, or add restarts = false (--restarts=false). If the sender "
+                           "started again, split the file here and give `joined` and `restarts`",
+                           counted(longest, "number")),
+               after);
 }
 
 }  // namespace
@@ -140,6 +167,8 @@ void replay_by_time(const Table& table, const TraceOptions& options, TraceFile& 
   const std::int64_t unsent = clock ? insert_skipped_packets(table, options, *clock, trace) : 0;
   if (!clock) refuse_outages_left_out(table, options);
   refuse_unseen_turns(table, options, clock);
+  if (is_numbered && !options.sent && !options.restarts && !shows_time(clock))
+    refuse_lone_gap(table, trace);
   const RowCounts replayed = counts_of(trace.lost);
   trace.counts = {replayed.sent - unsent, replayed.lost - unsent};
   trace.intervals = trace.lost.size();

@@ -48,6 +48,33 @@ static void refuse_other_units(const Table& table, std::size_t column) {
 
 static double sum_of(const LayerSizes& row) { return std::accumulate(row.begin(), row.end(), 0.0); }
 
+// No list of words finds every unit, but sizes in thousands make a video of a few kbit/s. Such a
+// table must say "bytes", if it has any words of its own. Letters of a unit raise the bar.
+static void refuse_tiny_sizes(const Table& table, const std::vector<std::size_t>& layers,
+                              const std::vector<LayerSizes>& sizes, double segment_ms) {
+  constexpr double kLeastKbps = 4, kLeastKbpsBesideAUnit = 100;
+  std::string words = in_words(table.remarks);
+  for (const std::size_t column : layers) {
+    if (!mentions(table.label(column), R"(^\W*(layer)?[\W\d]*$)"))
+      words.append(table.label(column)) += '\n';
+  }
+  bool has_words = false, has_unit = false;
+  for (std::string_view rest = words; !rest.empty();) {
+    const std::string_view line = take_line(rest).substr(0, 1024);
+    if (mentions(line, R"((^|[^a-z])(bytes?|octets?)\b)")) return;
+    has_words |= mentions(line, "[a-z]");
+    has_unit |= mentions(line, "[km]i?b(?!ps)|kilo|mega");
+  }
+  double bytes = 0;
+  for (const LayerSizes& row : sizes) bytes += sum_of(row);
+  const double kbps = 8 * bytes / (segment_ms * sizes.size());
+  if (!has_words || kbps == 0 || kbps >= (has_unit ? kLeastKbpsBesideAUnit : kLeastKbps)) return;
+  table.refuse(fmt::format(
+      "makes a video of only {:.2g} kbit/s, as sizes in kB or another unit would; sizes are each "
+      "layer's own bytes. If they are, put \"bytes\" in a heading or a comment",
+      kbps));
+}
+
 // Whether the table gives a bitrate that the layers' sum is far above, as bytes are above kbit/s.
 static bool has_own_bitrate(const Table& table, const std::vector<LayerSizes>& sizes) {
   constexpr double kLeastBytesAKbps = 30;  // In a segment of a quarter of a second.
@@ -223,20 +250,47 @@ static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>&
   }
 }
 
+// How long each row lasts, if the column says so by itself, or as the end to another's start.
+static std::vector<double> durations_in(const Table& table, std::size_t column) {
+  const auto is_headed = [&](const char* pattern) {
+    return [&table, pattern](std::size_t at) { return mentions(table.label(at), pattern); };
+  };
+  constexpr auto kDuration =
+      R"(^((pkt|frame|seg(ment)?|chunk) )?(dur(ation)?\b|len(gth)? \W*m?s)|extinf)";
+  constexpr auto kUnitAlone = R"(^\W*((milli)?seconds?|m?secs?)\W*$)";
+  constexpr auto kStart = R"(^(t |time )?(start|begin)( time)?\W*(m?s(ec\w*)?)?\W*$)";
+  constexpr auto kEnd = R"(^(t |time )?(end|stop)( time)?\W*(m?s(ec\w*)?)?\W*$)";
+  const auto start = std::ranges::find_if(table.unread, is_headed(kStart));
+  const bool is_end = start != table.unread.end() && is_headed(kEnd)(column);
+  const bool is_named = is_headed(kDuration)(column);
+  if (has_own_unit(table, column) || !(is_end || is_named || is_headed(kUnitAlone)(column)))
+    return {};
+  std::vector<double> lengths;
+  for (const Table::Row& row : table.rows)
+    lengths.push_back(time_in(table.cell(row, column)) -
+                      (is_end ? time_in(table.cell(row, *start)) : 0));
+  // Under a unit alone, what keeps rising is a clock.
+  const bool is_clock = lengths.size() < 2 || !(lengths.back() < 1.1 * lengths.front()) ||
+                        std::ranges::adjacent_find(lengths, std::greater_equal()) == lengths.end();
+  if (!is_end && !is_named && is_clock) return {};
+  std::erase_if(lengths, [](double length) { return !(length > 0); });
+  // Those of a range of bytes differ from row to row.
+  if (is_end && !lengths.empty() &&
+      2 * std::ranges::count_if(lengths,
+                                [usual = median(lengths)](double length) {
+                                  return std::abs(length - usual) <= usual / 100;
+                                }) <=
+          std::ssize(lengths))
+    return {};
+  return lengths;
+}
+
 static void refuse_other_durations(const Table& table, std::size_t column, double segment_ms) {
   constexpr double kSlack = 0.1;
-  if (has_own_unit(table, column) ||
-      !mentions(table.label(column),
-                R"(^((pkt|frame|seg(ment)?|chunk) )?(dur(ation)?\b|length \W*m?s))"))
-    return;
-  std::vector<double> units = read_times(std::array{table.cell(0, column)}, false).units_ms;
-  std::vector<double> lengths;
-  for (const Table::Row& row : table.rows) {
-    if (const double length = time_in(table.cell(row, column)); length > 0)
-      lengths.push_back(length);
-  }
+  std::vector<double> lengths = durations_in(table, column);
   if (lengths.empty()) return;
   if (lengths.size() > 1) lengths.pop_back();  // The last segment may be short.
+  std::vector<double> units = read_times(std::array{table.cell(0, column)}, false).units_ms;
   if (const auto unit_ms = stated_unit_ms(table, column); units.empty())
     units = unit_ms ? std::vector{*unit_ms} : std::vector<double>{1000, 1, 1e-3, 1e-6, 1.0 / 90};
   const double usual = median(lengths);
@@ -244,15 +298,16 @@ static void refuse_other_durations(const Table& table, std::size_t column, doubl
         return std::abs(usual * unit_ms - segment_ms) <= kSlack * segment_ms;
       })) {
     table.refuse(fmt::format(
-        "{} says that a row lasts {:.4g}, but `segment_ms` is {}. Give one row a segment. {}",
-        table.describe(column), usual, to_text(segment_ms), kIfSegments));
+        "{} says that a row lasts {:.4g}, but `segment_ms` is {}. Give one row a segment, and "
+        "its length as `segment_ms`. If the column has a unit of its own, put `ticks` in its "
+        "heading",
+        table.describe(column), usual, to_text(segment_ms)));
   }
 }
 
 static void refuse_other_times(const Table& table, const std::vector<LayerSizes>& sizes,
                                double segment_ms) {
   const std::string if_sound(kIfSegments);
-  for (const std::size_t column : table.unread) refuse_other_durations(table, column, segment_ms);
   std::vector<PlacedRow> rows(sizes.size());
   for (std::size_t row = 0; row < sizes.size(); ++row)
     rows[row] = {1.0 * row, sum_of(sizes[row]) == 0};
@@ -314,8 +369,10 @@ std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std:
   refuse_cut_number(table, layers);
   refuse_column_of_units(table, names, sizes);
   if (!numbered) refuse_other_rows(table, sizes);
+  for (const std::size_t column : table.unread) refuse_other_durations(table, column, segment_ms);
   // A data frame numbers its rows whatever they are.
   if (!numbered || !table.find("segment")) refuse_other_times(table, sizes, segment_ms);
+  refuse_tiny_sizes(table, layers, sizes, segment_ms);
   table.note(counted(rows, "segment") + " of " + counted(names.size(), "layer"));
   if (!table.unread.empty()) table.note("not reading" + table.survey());
   return sizes;

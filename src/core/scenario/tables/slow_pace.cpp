@@ -36,8 +36,6 @@ double slow_pace(Rows rows, std::size_t at) {
   return quiet > 0 && differ(own, quiet) ? std::min(own, quiet) : own;
 }
 
-}  // namespace
-
 void stretch_to_slow_pace(std::vector<TimedCounts>& rows) {
   constexpr std::size_t kEachSide = 16;
   std::vector<TimedCounts*> heard;
@@ -53,6 +51,41 @@ void stretch_to_slow_pace(std::vector<TimedCounts>& rows) {
     // Loss that most rows have hits key frames too, so it takes only its share of the time.
     const double in_outage = 1 - lower_quartile(around, loss_of) / loss_of(row);
     if (in_outage > 0) row->stretch += in_outage * (rate_of(row) / slow_pace(around, before) - 1);
+  }
+}
+
+double mean_rate(const std::vector<TimedCounts>& rows) {
+  double packets = 0, length = 0;
+  for (const TimedCounts& row : rows) {
+    packets += row.sent;
+    length += row.length;
+  }
+  return packets / length;
+}
+
+}  // namespace
+
+void time_losses(std::vector<TimedCounts>& rows, bool are_timed, const Table& table,
+                 const TraceOptions& options) {
+  stretch_to_slow_pace(rows);
+  if (options.even_rows) return;
+  const double mean = mean_rate(rows);
+  for (TimedCounts& row : rows) {
+    if (row.lost == 0) continue;
+    const bool may_be_longer = !are_timed && differ(mean * row.length, row.sent);
+    const double longest = std::max(row.length, may_be_longer ? row.sent / mean : 0);
+    if (row.lost == row.sent && longest == row.length) continue;
+    if (!options.slowest_rate) {
+      table.refuse(
+          "does not show how long its losses lasted. If its rows lasted as long as they say, and "
+          "the packets of each were sent evenly, as iperf3 sends them, add even_rows = true "
+          "(--even-rows). Otherwise give the fewest packets a second that were sent, as between "
+          "two key frames, as `slowest_rate` (--slowest-rate)");
+    }
+    const double slowest = *options.slowest_rate * options.interval_ms / 1000;
+    const double lost_time = std::max(row.lost_time(), std::min(row.lost / slowest, longest));
+    row.length = std::max(row.length, lost_time);
+    row.stretch = lost_time * row.sent / (row.length * row.lost);
   }
 }
 

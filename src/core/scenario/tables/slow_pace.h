@@ -6,7 +6,10 @@
 
 namespace layercast::inline scenario {
 
-// Sets each row's `stretch`. It stays 1 where the counts are even.
-void stretch_to_slow_pace(std::vector<TimedCounts>& rows);
+// Sets each row's `stretch`. No counts show a key frame that every row has, nor, unless the rows
+// `are_timed`, whether a larger one lasted longer. So it refuses those whose losses have no certain
+// length, unless `even_rows` or `slowest_rate` gives them one.
+void time_losses(std::vector<TimedCounts>& rows, bool are_timed, const Table& table,
+                 const TraceOptions& options);
 
 }  // namespace layercast::inline scenario

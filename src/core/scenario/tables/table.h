@@ -136,6 +136,9 @@ struct RowCounts {
 // What an empty row or flag stands for.
 enum class EmptyRow { kLost, kReceived, kNothing };
 
+// What a row of counts has received beyond the packets that were sent in it.
+enum class Surplus { kLate, kDuplicates };
+
 // What a piece of a walk hands on to the next.
 struct Join {
   // The latest sequence number, and the packets that `sent` added after it.
@@ -165,7 +168,10 @@ struct TraceOptions {
   double interval_ms = 0;
   std::map<std::string, std::string> counts, where;  // `counts` is a `column` that is a table.
   std::optional<std::uint32_t> sent, first, wrap_bits;
-  std::optional<bool> totals, replies, restarts;
+  std::optional<bool> totals, replies, restarts, late_polls;
+  std::optional<Surplus> surplus;
+  std::optional<double> slowest_rate;
+  bool even_rows = false;
   bool short_outages = false;
   Join after;                    // From the walk's previous file.
   bool may_keep_no_row = false;  // Since `where` may keep some of the walk's other files.

@@ -75,7 +75,7 @@ TEST_F(Spots, AJoinThatMayBeAnOutageOrARestartNeedsTheKey) {
   save("w1.txt", "5000\n5001\n");
   EXPECT_THAT(refusal(with_trace(keys)), HasSubstr("Check the files' order"));
   save("w1.txt", "0\n1\n");
-  EXPECT_THAT(digits(replay(keys)), ElementsAre("0000"));
+  EXPECT_THAT(digits(replay(keys + ", sent = 2")), ElementsAre("0000"));
   save("w1.txt", "10001\n10002\n");
   EXPECT_THAT(digits(replay(keys + ", first = 9997")), ElementsAre("100100"));
   EXPECT_THAT(digits(replay(keys + ", first = 9997, sent = 3")), ElementsAre("100100"));
@@ -112,9 +112,10 @@ TEST_F(Spots, CountsKeepAnOutageWhereverTheirFilesPart) {
         }
         save("c0.csv", pieces[0]);
         save("c1.csv", pieces[1]);
-        const TraceReplay walk =
-            replay(std::string("format = 'counts', file = 'c*.csv', joined = true, totals = ") +
-                   (are_totals ? "true" : "false"));
+        const TraceReplay walk = replay(
+            std::string(
+                "format = 'counts', even_rows = true, file = 'c*.csv', joined = true, totals = ") +
+            (are_totals ? "true" : "false"));
         EXPECT_NEAR(walk.spots[0]->longest_outage() * walk.interval_ms, 3400, 200)
             << is_late << are_totals << cut;
       }
@@ -134,13 +135,14 @@ TEST_F(Spots, ATimeThatSkipsBetweenTwoFilesShowsAnOutage) {
 TEST_F(Spots, AnEmptyFileOfCountsTakesTheRateOfTheOthers) {
   save("c0.csv", "sent,lost\n2,0\n2,0\n");
   save("c1.csv", "sent,lost\n");
-  EXPECT_THAT(digits(replay("format = 'counts', file = 'c*.csv', sent = 4")),
+  EXPECT_THAT(digits(replay("format = 'counts', even_rows = true, file = 'c*.csv', sent = 4")),
               ElementsAre("0000", "1111"));
 }
 
 TEST_F(Spots, TotalsThatBeganBeforeTheFileLastFromItsFirstRow) {
   save("c.csv", "sent,lost\n9000,5\n9002,5\n9004,6\n9006,6\n");
-  const TraceReplay walk = replay("format = 'counts', file = 'c.csv', totals = true");
+  const TraceReplay walk =
+      replay("format = 'counts', even_rows = true, file = 'c.csv', totals = true");
   EXPECT_EQ(walk.duration_ms(*walk.spots[0]), 3000);
 }
 
@@ -157,7 +159,7 @@ TEST_F(Spots, RequestsThatShareTheirInputsSeeNoLaterEdit) {
 
 TEST_F(Spots, ColumnsAndRowsMayBeNamedOnTheCommandLine) {
   save("two.csv", "rtp.ssrc,tx,rx\n1,2,1\n2,2,2\n1,4,3\n");
-  const std::string text = with_trace("format = 'counts', file = 'two.csv'");
+  const std::string text = with_trace("format = 'counts', even_rows = true, file = 'two.csv'");
   const std::string key = "group.*.trace.";
   EXPECT_THAT(load(text, {key + "column={sent='tx',received=3}", key + "where.rtp.ssrc=1",
                           key + "totals=true"})
@@ -176,7 +178,7 @@ TEST_F(Spots, ALogOfPingGetsTheLineThatCutsItsNumbersOut) {
 TEST_F(Spots, ARowOfCountsLastsTheIntervalAtAnyRate) {
   save("slow.csv", "sent,lost\n2,1\n2,0\n");
   save("fast.csv", "sent,lost\n4,0\n4,1\n");
-  const TraceReplay venue = replay("format = 'counts', file = '*.csv'");
+  const TraceReplay venue = replay("format = 'counts', even_rows = true, file = '*.csv'");
   EXPECT_EQ(venue.interval_ms, 250);
   EXPECT_THAT(digits(venue), ElementsAre("00001000", "11000000"));
 }
@@ -233,8 +235,9 @@ TEST_F(Spots, AJoinedPiecesTimeMayStartAgainALittleAfterZero) {
 TEST_F(Spots, ARowThatMakesUpForAGapAtAJoinKeepsItsTime) {
   save("w0.txt", "time,sent,lost\n" + timed_rows(0, 1, 10, "100,0"));
   save("w1.txt", "time,sent,lost\n14,500,400\n" + timed_rows(15, 1, 10, "100,0"));
-  const TraceReplay walk =
-      replay("format = 'counts', column = { sent = 2, lost = 3 }, joined = true, file = 'w*.txt'");
+  const TraceReplay walk = replay(
+      "format = 'counts', even_rows = true, column = { sent = 2, lost = 3 }, joined = true, file = "
+      "'w*.txt'");
   EXPECT_EQ(walk.duration_ms(*walk.spots[0]), 25'000);
   EXPECT_EQ(walk.spots[0]->longest_outage(), 400);
 }

@@ -23,9 +23,10 @@ struct ReadWalk {
   double mean_loss = 0;
 };
 
-ReadWalk read(const std::string& text, const TraceOptions& options) {
+ReadWalk read(const std::string& text, TraceOptions options) {
   std::vector<std::string> notes;
   try {
+    options.even_rows = true;
     const TraceFile file = read_trace_table({text, "walk.csv", notes}, options);
     const LossTrace replay(file.lost);
     const double ms = file.intervals * options.interval_ms;

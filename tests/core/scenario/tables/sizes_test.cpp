@@ -100,7 +100,7 @@ TEST(SizesTable, TimesTotalsAndTheNumbersOfColumnsAreNoLayers) {
 TEST(SizesTable, WordsThatOnlyResembleAnotherUnitAreFine) {
   for (const std::string top :
        {"baseBytes", "blockBytes", "# x264_2000kbps.mp4, 10-bit\nbase", "base\nB"})
-    EXPECT_EQ(read(top + "\n400\n", {"1"}), std::vector<LayerSizes>{{400}}) << top;
+    EXPECT_EQ(read(top + "\n40000\n", {"1"}), std::vector<LayerSizes>{{40000}}) << top;
 }
 
 TEST(SizesTable, HeadingsAreTakenNeitherForATitleNorForASegment) {
@@ -156,7 +156,7 @@ TEST(SizesTable, AUnitMayStandBeforeANumberOrInAColumnOfItsOwn) {
   }
   for (const std::string top : {"1000x1000", "base 1000 x 1000", "base_4K", "moderate", "bytes1",
                                 "base_10bit", "base_mbtree"})
-    EXPECT_EQ(read(top + "\n400\n", {top}), std::vector<LayerSizes>{{400}}) << top;
+    EXPECT_EQ(read(top + "\n40000\n", {top}), std::vector<LayerSizes>{{40000}}) << top;
   EXPECT_THAT([] { read("base,unit\n40,kB\n", {"base"}); },
               ThrowsMessage<BadInput>(HasSubstr("gives kB")));
   EXPECT_EQ(read("bytes,rate,unit\n400,3,kbps\n", {"bytes"}), std::vector<LayerSizes>{{400}});
@@ -171,7 +171,7 @@ TEST(SizesTable, ThousandsAndBandwidthsAreNoBytes) {
   }
   for (const std::string top :
        {"low_bandwidth", "base_1000k", "base (1000)", "peak", "# For thousands of phones\nbase"})
-    EXPECT_EQ(read(top + "\n400\n", {"1"}), std::vector<LayerSizes>{{400}}) << top;
+    EXPECT_EQ(read(top + "\n40000\n", {"1"}), std::vector<LayerSizes>{{40000}}) << top;
 }
 
 TEST(SizesTable, AColumnOfUnitsMayBeThatOfABitrate) {
@@ -232,6 +232,16 @@ TEST(SizesTable, TimesMustBeASegmentApart) {
   EXPECT_EQ(every(1000).size(), 100);
   for (const double step : {0.04, 1 / 60.0, 2.0, 6.0})
     EXPECT_THAT([&] { every(step); }, ThrowsMessage<BadInput>(HasSubstr("`segment_ms` is 1000")));
+}
+
+TEST(SizesTable, TinySizesUnderAnyWordsMustSayBytes) {
+  for (const auto& [top, size] : {std::pair("BASEKBPERSEGMENT", 2500U),
+                                  {"# Final 2024 kB each\nlayer1", 37},
+                                  {"Umfang Tsd", 37}}) {
+    const std::string text = fmt::format("{}\n{}\n", top, size);
+    EXPECT_THAT([&] { read(text, {"1"}); }, ThrowsMessage<BadInput>(HasSubstr("kbit/s"))) << top;
+    EXPECT_EQ(read("# in bytes\n" + text, {"1"}), std::vector<LayerSizes>{{size}}) << top;
+  }
 }
 
 }  // namespace

@@ -66,7 +66,8 @@ std::string repeated(const std::string& pattern, int count) {
 class Traces : public testing::Test {
  protected:
   // A 1 for each packet lost, or else the refusal.
-  std::string read(const std::string& text, const TraceOptions& options = {}) {
+  std::string read(const std::string& text, TraceOptions options = {}) {
+    options.even_rows = true;
     notes_.clear();
     try {
       const TraceFile trace = read_trace_table({text, "walk.txt", notes_}, options);
@@ -472,7 +473,9 @@ TEST_F(Traces, CountsAreReadAsIperfWritesThem) {
   EXPECT_EQ(loss(start + "45900,540\n", kCounts), "540 of 45900");
   EXPECT_EQ(loss(start + "45903,0\n45900,540\n", kCounts), "540 of 45900");
   EXPECT_EQ(loss(start + repeated("0,0", 269) + "45900,45730\n", kCounts), "46270 of 91800");
-  EXPECT_EQ(loss("sent,lost\n170,6\n170,-4\n170,2\n", kCounts), "4 of 510");
+  EXPECT_EQ(loss("sent,lost\n170,6\n170,-4\n170,2\n",
+                 {.format = TraceFormat::kCounts, .surplus = Surplus::kLate}),
+            "4 of 510");
   EXPECT_THAT(read("sent,lost\n170,null\n", kCounts), HasSubstr("line 2: is null"));
   EXPECT_EQ(loss("sent,lost\n0,0\n0,0\n", {.format = TraceFormat::kCounts, .sent = 340}),
             "340 of 340");
@@ -1008,6 +1011,7 @@ TEST_F(Traces, ARowThatCatchesUpIsNoSumOfTheOthers) {
 
   TraceOptions timed = counts("sent", "sent", "lost", "lost");
   timed.interval_ms = 1000;
+  timed.even_rows = true;
   const std::string text =
       "time,sent,lost\n" + repeated("{0},100,0", 5) + "10,500,0\n" + repeated("1{0},100,1", 9);
   EXPECT_EQ(loss(text, timed), "9 of 1900");
@@ -1162,8 +1166,13 @@ TEST_F(Traces, ATimeMustNotBeFarSlowerThanTheInterval) {
   EXPECT_THAT(beside("time", 0.1), HasSubstr("steps by 100 ms"));
   EXPECT_THAT(beside("time_ms", 100), HasSubstr("steps by 100 ms"));
   EXPECT_EQ(beside("time", 0.1, true), "300 of 3000");
-  for (const double step : {0.02, 0.024, 20.0, 160.0, 1800.0, 20'000.0})
+  for (const double step : {0.02, 0.024, 20.0, 20'000.0})
     EXPECT_EQ(beside("timestamp", step), "300 of 3000") << step;
+  for (const double step : {160.0, 1800.0}) {
+    EXPECT_THAT(beside("timestamp", step), HasSubstr("`ticks`")) << step;
+    EXPECT_EQ(beside("rtp.timestamp", step), "300 of 3000") << step;
+    EXPECT_EQ(beside("timestamp", step, true), "300 of 3000") << step;
+  }
 }
 
 TEST_F(Traces, EveryEmptyCellOfAGridIsWhatTheKeySays) {
