@@ -19,6 +19,7 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [Its decoder](shuffled-decoder.md) | A complete solver, what tuning gained and did not, and the roofline |
 | [Cohorts](cohorts.md) | Spreading the phones' work over the segment |
 | [Waves after a cut](late-waves.md) | What holds a cohort up, four cures that fell short, and yielding between cohorts |
+| [Lanes](lanes.md) | How late waves keep apart, with no memory that they could all write |
 | [Decoder](decoder.md) | Peeling, inactivation or elimination, and the model of their cost |
 | [Channel](channel.md) | How a phone's losses are drawn |
 | [SINR](sinr.md) | How a seat's SINR, fading and drift become losses in each mode |

@@ -23,8 +23,6 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Misses that no fault explains
 
-- [T107](bugs/T107-waking-host-takes-the-cores.md): A host that wakes from a pause makes other hosts miss
-- [T109](bugs/T109-backlog-under-a-long-deadline.md): With a long deadline, phones miss after their host's cut has been excused
 - [KA9](bugs/KA9-whole-match-failed-isolation.md): In a whole match, hosts that nothing struck missed outcomes
 - [KA10](bugs/KA10-accepted-crowds-miss.md): With no fault, accepted crowds can miss deadlines
 - Left over from [KA8](bugs/KA8-cut-heals-link-by-link.md), [S550](bugs/S550-timed-while-the-neighbour-idles.md),

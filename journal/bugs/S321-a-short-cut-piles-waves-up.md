@@ -16,12 +16,13 @@ At nice 19 the nodes alone can also starve a cohort for its margin.
 ## What is mended
 
 Receivers in waves [yield between cohorts, and count one wave in their priority](../late-waves.md). Eight runs in eight then missed nothing.
+[Lanes](../lanes.md) keep piled waves apart, and a receiver that ran out of time keeps its priority. After a pause, five runs in five had missed 198 to 699 outcomes, and now none did.
 
 ## What remains
 
-A receiver that once ran out of time, by a pause or by overload, has the low priority for good. One of two such runs missed 48 outcomes in 272,000.
-And a machine that slows after it was sized may have no room for the handshakes.
+Nodes on a receiver's core outrank it, and their handshakes can take that core for a whole margin. With lanes, the case lost one cohort of 55 phones in one run of 22.
+That run was not traced. In fourteen that were, nodes alone held a receiver up for as long as 49 ms. Handshakes that are cheaper, or have a lower priority, were not tried.
 
 ## Test
 
-`tests/cases`, case S321, which shows the bug only on a machine that slows. `ReceiverPoolTest.AReceiverCountsOneWaveInItsPriorityUntilItRunsOutOfTime` checks the priority.
+`tests/cases`, case S321, which shows the bug only now and then. `ReceiverPoolTest.AReceiverCountsOneWaveInItsPriorityEvenAfterItRanOutOfTime` checks the priority.

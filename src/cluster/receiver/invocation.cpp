@@ -21,16 +21,18 @@ bool read_number(const std::string& word, Number& number) {
 std::vector<std::string> Invocation::arguments() const {
   return {std::to_string(host),   kStarter,
           std::to_string(ring),   std::to_string(tables),
-          std::to_string(roster), std::to_string(waves)};
+          std::to_string(roster), std::to_string(lanes),
+          std::to_string(waves)};
 }
 
 Invocation Invocation::parse(const std::vector<std::string>& arguments) {
   Invocation invocation;
-  if (arguments.size() != 6 || !read_number(arguments[0], invocation.host) ||
+  if (arguments.size() != 7 || !read_number(arguments[0], invocation.host) ||
       arguments[1] != kStarter || !read_number(arguments[2], invocation.ring) ||
       !read_number(arguments[3], invocation.tables) ||
       !read_number(arguments[4], invocation.roster) ||
-      !read_number(arguments[5], invocation.waves) || invocation.waves == 0) {
+      !read_number(arguments[5], invocation.lanes) ||
+      !read_number(arguments[6], invocation.waves) || invocation.waves == 0) {
     throw BadInput("only a host starts this program; see `layercast run --help`");
   }
   return invocation;

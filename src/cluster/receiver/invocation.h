@@ -11,11 +11,12 @@ inline constexpr const char* kReceiverProgram = "layercast-receiver";
 // A starter's command line. All else that its receivers need is in the ring.
 struct Invocation {
   std::uint32_t host = 0;
-  // Inherited descriptors: the ring, the result tables of all the host's receivers in order, and
-  // the roster.
+  // Inherited descriptors: the ring, the result tables of all the host's receivers in order,
+  // the roster and the lanes.
   int ring = -1;
   int tables = -1;
   int roster = -1;
+  int lanes = -1;
   std::uint32_t waves = 1;  // From waves_for().
 
   std::vector<std::string> arguments() const;

@@ -18,20 +18,25 @@ constexpr Duration kWaitForSeal = 5ms;
 }  // namespace
 
 Receiver::Receiver(const RunSettings& settings, const PhoneShare& share, RingReader& ring,
-                   ResultTable& table, std::uint32_t waves, ReadClock now)
+                   ResultTable& table, std::uint32_t waves, WaveLane* lane, ReadClock now)
     : scenario_(settings.scenario),
       number_(share.number_in_run()),
       waves_(waves),
       ring_(ring),
       table_(table),
+      lane_(lane),
       now_(std::move(now)),
       player_(settings, share, ring, table, now_) {}
 
 bool Receiver::step() {
   const std::uint32_t bell = ring_.bell();
   const std::optional<Duration> rest = work();
-  // Waves that have piled up then change places between cohorts, where no margin is running.
-  if (rest == Duration::zero() && waves_ > 1) std::this_thread::yield();
+  if (lane_ != nullptr && rest != Duration::zero()) {
+    lane_->leave();
+  } else if (lane_ != nullptr && !lane_->await_turn()) {
+    // Lanes that share a core then change places between cohorts, where no margin is running.
+    std::this_thread::yield();
+  }
   if (rest) ring_.sleep(bell, *rest);
   return rest.has_value();
 }
@@ -52,7 +57,7 @@ std::optional<Duration> Receiver::work() {
     rest = std::min(rest, until_due(pass.segment(), *schedule, now));
     if (rest > Duration::zero()) continue;
     table_.set_due_at(time);
-    player_.play_cohort(pass);
+    if (lane_ == nullptr || lane_->enter(pass.segment(), now)) player_.play_cohort(pass);
     return Duration::zero();
   }
   const std::uint32_t next = passes_.front().segment();
@@ -69,10 +74,8 @@ void Receiver::update_passes(const Schedule& schedule, Instant now) {
          ring_.time_of(first_open, now) >= scenario_.deadline_of(first_open)) {
     ++first_open;
   }
-  std::erase_if(passes_, [](const Pass& pass) { return pass.is_over(); });
-  for (; !passes_.empty() && passes_.front().segment() < first_open; passes_.pop_front()) {
-    has_run_out_of_time_ |= ring_.arrived(passes_.front().segment()) >= scenario_.budget;
-  }
+  std::erase_if(passes_,
+                [&](const Pass& pass) { return pass.is_over() || pass.segment() < first_open; });
 
   next_segment_ = std::max(next_segment_, first_open);
   const std::uint32_t upcoming =

@@ -1,6 +1,6 @@
-// A receiver decides when its phones are played: as soon as the host has published a block and the
-// receiver's wave has come, one cohort after another. The segment with the earliest deadline comes
-// first, and is abandoned at that deadline.
+// A receiver decides when its phones are played: as soon as the host has published a block, the
+// receiver's wave has come and its lane is free, one cohort after another. The segment with the
+// earliest deadline comes first, and is abandoned at that deadline.
 #pragma once
 
 #include <cstdint>
@@ -11,25 +11,24 @@
 #include "cluster/receiver/player.h"
 #include "cluster/receiver/result_table.h"
 #include "cluster/receiver/ring.h"
+#include "cluster/receiver/wave_lane.h"
 #include "core/scenario/run_settings.h"
 
 namespace layercast::inline receiver {
 
 class Receiver {
  public:
-  // Keeps references to the settings, the ring and the table. `waves` is from waves_for().
+  // Keeps references to the settings, the ring, the table and the lane. `waves` is from
+  // waves_for(), and a lone wave needs no lane.
   Receiver(const RunSettings& settings, const PhoneShare& share, RingReader& ring,
-           ResultTable& table, std::uint32_t waves, ReadClock now = BootClock::now);
+           ResultTable& table, std::uint32_t waves, WaveLane* lane, ReadClock now = BootClock::now);
 
-  // Plays a cohort, if one is due. Returns for how long nothing else will be, unless the ring's
-  // bell rings, or nothing once the run is over.
+  // Plays a cohort, if one is due and the lane is free. Returns for how long nothing will be due,
+  // unless the ring's bell rings, or nothing once the run is over.
   std::optional<Duration> work();
 
-  // Works, and then sleeps for that long. Returns false once the run is over.
+  // Works, and then sleeps for that long or for the lane. Returns false once the run is over.
   bool step();
-
-  // Whether a deadline has ever found it with phones left to play in a published block.
-  bool has_run_out_of_time() const { return has_run_out_of_time_; }
 
   void free_scratch() { player_.free_scratch(); }
 
@@ -42,11 +41,11 @@ class Receiver {
   const std::uint32_t waves_;
   RingReader& ring_;
   ResultTable& table_;
+  WaveLane* lane_;
   ReadClock now_;
   Player player_;
   std::deque<Pass> passes_;  // Those that are not over, in the order of their deadlines.
   std::uint32_t next_segment_ = 0;
-  bool has_run_out_of_time_ = false;
 };
 
 }  // namespace layercast::inline receiver

@@ -25,11 +25,10 @@ class Bench {
   }
 
   ResultTable& table() { return table_; }
-  bool has_run_out_of_time() const { return receiver_->has_run_out_of_time(); }
 
   void restart() {
     receiver_.emplace(run_.settings, PhoneShare{run_.settings.assignment()}, ring_, table_, waves_,
-                      [this] { return now_ += step_(); });
+                      nullptr, [this] { return now_ += step_(); });
   }
 
   // How far the clock moves before each reading. A cohort reads it as it starts, and for each
@@ -244,25 +243,6 @@ TEST(Receiver, WaitsForItsWave) {
   bench.set_time(bench.table().due_at());
   bench.play_all_that_is_due();
   EXPECT_EQ(bench.outcomes(0), run.simulate(0));
-}
-
-TEST(Receiver, RunsOutOfTimeOnlyWithPhonesLeftInAPublishedBlock) {
-  const SmallRun run(20);
-  Bench bench(run);
-  const auto play_at = [&](Duration time) {
-    bench.set_time(time);
-    bench.play_all_that_is_due();
-  };
-  bench.air(run.encode(0));
-  play_at(run.scenario.start_of(1));
-  play_at(run.scenario.deadline_of(1));  // Its block never came.
-  EXPECT_FALSE(bench.has_run_out_of_time());
-
-  bench.air(run.encode(2));
-  bench.play_a_cohort();
-  EXPECT_FALSE(bench.has_run_out_of_time());
-  play_at(run.scenario.deadline_of(2));
-  EXPECT_TRUE(bench.has_run_out_of_time());
 }
 
 TEST(Receiver, PlaysNothingPastItsDeadline) {

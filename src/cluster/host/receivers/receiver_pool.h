@@ -1,4 +1,4 @@
-// A host's receivers in one run, and the memory that it shares with them. It holds three
+// A host's receivers in one run, and the memory that it shares with them. It holds four
 // descriptors, however many they are.
 #pragma once
 

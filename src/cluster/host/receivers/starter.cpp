@@ -6,6 +6,7 @@
 #include "cluster/host/receivers/child_state.h"
 #include "cluster/receiver/invocation.h"
 #include "cluster/receiver/result_table.h"
+#include "cluster/receiver/wave_lane.h"
 #include "core/base/error.h"
 #include "os/programs.h"
 
@@ -41,7 +42,8 @@ Starter::Starter(const RunSettings& settings, std::uint32_t host, Path log, std:
       table_mapping_(table_memory_, Mapping::Access::kReadWrite),
       roster_memory_(
           make_shared_memory("layercast-roster", Roster::bytes_for(settings.receivers_per_host))),
-      roster_mapping_(roster_memory_, Mapping::Access::kReadWrite) {
+      roster_mapping_(roster_memory_, Mapping::Access::kReadWrite),
+      lanes_(make_lanes(settings.receivers_per_host)) {
   forbid_new_writers(ring_memory_);
 }
 
@@ -64,12 +66,13 @@ void Starter::start(std::span<const std::uint32_t> receivers) {
     roster_.entries[i].pid = 0;
   }
   told_ = 0;
-  const Invocation invocation{host_, ring_memory_.get(), table_memory_.get(), roster_memory_.get(),
-                              waves_};
-  process_.emplace(Launch{.program = program_,
-                          .arguments = invocation.arguments(),
-                          .log = log_,
-                          .shared = {invocation.ring, invocation.tables, invocation.roster}});
+  const Invocation invocation{
+      host_, ring_memory_.get(), table_memory_.get(), roster_memory_.get(), lanes_.get(), waves_};
+  process_.emplace(
+      Launch{.program = program_,
+             .arguments = invocation.arguments(),
+             .log = log_,
+             .shared = {invocation.ring, invocation.tables, invocation.roster, invocation.lanes}});
 }
 
 std::vector<Starter::News> Starter::take_news() {

@@ -71,6 +71,7 @@ class Starter {
   const Descriptor roster_memory_;
   const Mapping roster_mapping_;
   const Roster roster_{roster_mapping_.bytes()};
+  const Descriptor lanes_;
 
   std::optional<Child> process_;
   std::size_t told_ = 0;

@@ -23,9 +23,6 @@
 namespace layercast::inline receiver {
 namespace {
 
-// In the first segment of an overload, a host's receivers may outweigh it so many times.
-constexpr std::uint32_t kMostWavesCounted = 16;
-
 // A host's receivers on one core together weigh less with the scheduler than the host does, as far
 // as the lowest priority allows. Any lighter, and a busy neighbour would hold up a cohort for its
 // whole margin. Each step of niceness divides a weight by 1.25: see sched(7).
@@ -39,7 +36,7 @@ int niceness_among(double receivers) {
 }
 
 void lower_priority_to(int niceness) {
-  if (setpriority(PRIO_PROCESS, 0, std::max(niceness, getpriority(PRIO_PROCESS, 0))) != 0) {
+  if (setpriority(PRIO_PROCESS, 0, niceness) != 0) {
     throw_errno("cannot lower the priority");
   }
 }
@@ -97,7 +94,10 @@ void start(std::span<char*> words) {
   ResultTable table(table_memory.bytes(), settings);
   const PhoneShare share{settings.assignment(), invocation.host, *number};
   const LeanHeap heap(share.phones());
-  Receiver receiver(settings, share, ring, table, invocation.waves);
+  std::optional<WaveLane> lane;
+  if (Descriptor lanes(invocation.lanes); invocation.waves > 1)
+    lane.emplace(std::move(lanes), *number / invocation.waves, settings.scenario.times());
+  Receiver receiver(settings, share, ring, table, invocation.waves, lane ? &*lane : nullptr);
 
   // Page faults near the first deadline would cost outcomes. On air, resuming comes first.
   const auto touch_memory = [&] {
@@ -110,10 +110,8 @@ void start(std::span<char*> words) {
   table.set_ready_at(BootClock::now());
   const double on_a_core =
       divide_up(settings.receivers_per_host, std::max<std::size_t>(1, own_cpus().size()));
-  // Only one wave is awake, until overload piles them up. No process may raise its priority again.
-  std::optional<int> in_overload = niceness_among(on_a_core);
-  lower_priority_to(
-      niceness_among(std::max(1.0, on_a_core / std::min(invocation.waves, kMostWavesCounted))));
+  // Only one of each lane is awake.
+  lower_priority_to(niceness_among(std::max(1.0, on_a_core / invocation.waves)));
   if (resumes) {
     touch_memory();
   } else {
@@ -122,10 +120,6 @@ void start(std::span<char*> words) {
     move_to_cpu(share.number_in_run() / invocation.waves);
   }
   while (receiver.step()) {
-    if (in_overload && receiver.has_run_out_of_time()) {
-      lower_priority_to(*in_overload);
-      in_overload.reset();
-    }
     if (!heap.is_overgrown()) continue;
     receiver.free_scratch();
     LeanHeap::trim();

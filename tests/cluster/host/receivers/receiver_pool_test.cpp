@@ -1,6 +1,7 @@
 // Real receiver processes, with the test as the master of run time.
 #include "cluster/host/receivers/receiver_pool.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <sys/ptrace.h>
@@ -46,8 +47,11 @@ class ReceiverPoolTest : public testing::Test {
 
   // The segment's turn begins now.
   void air(std::uint32_t segment) { air(segment, run.encode(segment)); }
-  void air(std::uint32_t segment, const EncodedSegment& encoded) {
-    turn = {segment, BootClock::now(), Instant::max()};
+  void air_after_every_wave(std::uint32_t segment) {
+    air(segment, run.encode(segment), run.scenario.times().frame_length() * 4 / 5);
+  }
+  void air(std::uint32_t segment, const EncodedSegment& encoded, Duration ago = {}) {
+    turn = {segment, BootClock::now() - ago, Instant::max()};
     pool->ring().announce({turn.begins - run.scenario.start_of(segment + 1), segment});
     for (std::uint32_t slot = 0; slot < run.scenario.budget; ++slot) {
       pool->ring().write(segment, slot, encoded.packet(slot));
@@ -269,30 +273,43 @@ TEST_F(ReceiverPoolTest, ReceiversOnOneCoreTogetherWeighLessThanTheirHost) {
   EXPECT_TRUE(soon([&] { return getpriority(PRIO_PROCESS, pid) == lowered; }));
 }
 
-TEST_F(ReceiverPoolTest, AReceiverCountsOneWaveInItsPriorityUntilItRunsOutOfTime) {
+TEST_F(ReceiverPoolTest, AReceiverCountsOneWaveInItsPriorityEvenAfterItRanOutOfTime) {
+  hears_signals = false;
   const std::vector<int> cpus = own_cpus();
   keep_to({cpus.front()});
   start(1'000'000);  // So many hosts need waves, whatever the margin.
   keep_to(cpus);
   const pid_t pid = receivers().at(1);
-  const auto is_lowered_by = [&](int steps) {
-    return getpriority(PRIO_PROCESS, pid) == std::min(getpriority(PRIO_PROCESS, 0) + steps, 19);
-  };
-  const auto rests = [&] { return is_lowered_by(1) && status_of(pid, "State") == "S"; };
-  ASSERT_TRUE(soon(rests));
-  const std::string sleeps = status_of(pid, "voluntary_ctxt_switches");
-  Instant origin = BootClock::now() + 1000h;
-  pool->ring().announce({origin, 0});
-  ASSERT_TRUE(soon([&] { return status_of(pid, "voluntary_ctxt_switches") != sleeps && rests(); }));
+  air_after_every_wave(0);
+  expect_outcomes(run.simulate(0));
 
   stop_receiver_1();
-  air(0);
-  pool->ring().announce({origin, 1});  // It is sealed.
+  air_after_every_wave(1);
+  air_after_every_wave(2);
   kill(pid, SIGCONT);
-  EXPECT_TRUE(soon([&] {
-    pool->ring().announce({origin -= 1s, 1});  // This wakes it.
-    return is_lowered_by(5);
-  }));
+  expect_outcomes(run.simulate(2));
+  EXPECT_EQ(getpriority(PRIO_PROCESS, pid), std::min(getpriority(PRIO_PROCESS, 0) + 1, 19));
+}
+
+TEST_F(ReceiverPoolTest, OverdueWavesPlayNothingWhileTheirLaneIsTaken) {
+  run.scenario.segment_ms = 1000;
+  run.scenario.deadline_ms = 16000;
+  start(1'000'000);
+  Descriptor lanes;
+  for (const auto& open : std::filesystem::directory_iterator(proc(receivers().at(1), "fd"))) {
+    if (read_symlink(open).string().find("layercast-lanes") != std::string::npos)
+      lanes = Descriptor(::open(open.path().c_str(), O_RDWR));
+  }
+  ASSERT_EQ(lockf(lanes.get(), F_TLOCK, 0), 0);
+  const pid_t pid = receivers().at(1);
+  const auto sleeps = [&] { return std::stoi(status_of(pid, "voluntary_ctxt_switches")); };
+  const int before = sleeps();
+  air_after_every_wave(0);
+  ASSERT_TRUE(soon([&] { return sleeps() > before + 2; }));  // The bell has rung twice.
+  expect_outcomes(std::vector(run.scenario.phones(), Outcome{0, Cause::kMissed}));
+
+  lanes = Descriptor();
+  expect_outcomes(run.simulate(0));
 }
 
 TEST_F(ReceiverPoolTest, TwoHundredReceiversNeedNoMoreThanSixtyFourDescriptors) {

@@ -1,0 +1,107 @@
+#include "cluster/receiver/wave_lane.h"
+
+#include <gtest/gtest.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <future>
+
+#include "cluster/host/processes.h"
+#include "support/small_run.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+
+class LaneTest : public testing::Test {
+ protected:
+  WaveLane open(std::uint32_t number) const {
+    return {Descriptor(dup(lanes.get())), number, scenario.times()};
+  }
+
+  // To the kernel's locks, a thread with its own descriptors is another process.
+  template <typename Deed>
+  auto as_another(std::uint32_t number, Deed deed) const {
+    return std::async(std::launch::async, [=, this] {
+      EXPECT_EQ(unshare(CLONE_FILES), 0);
+      WaveLane lane = open(number);
+      return deed(lane);
+    });
+  }
+
+  bool is_free(std::uint32_t number, Instant at) const {
+    return as_another(number, [at](WaveLane& lane) { return lane.enter(0, at); }).get();
+  }
+
+  // Returns once that one sleeps in lane 0, which it would do for minutes.
+  std::future<bool> queue_up(std::uint32_t segment) const {
+    std::atomic<pid_t> thread = 0;
+    std::future<bool> entered = as_another(0, [&thread, segment, this](WaveLane& lane) {
+      EXPECT_FALSE(lane.enter(segment, now));
+      thread = gettid();
+      return lane.await_turn() && lane.enter(segment, now);
+    });
+    EXPECT_TRUE(soon([&] { return thread != 0 && status_of(thread, "State") == "S"; }));
+    return entered;
+  }
+
+  Scenario scenario{.deadline_ms = 3'600'000, .spread_ms = 3'599'950};
+  const Descriptor lanes = make_lanes(2);
+  const Instant now{100h};
+};
+
+TEST_F(LaneTest, HoldsOneReceiverUntilItLeaves) {
+  WaveLane lane = open(0);
+  ASSERT_TRUE(lane.enter(0, now));
+  EXPECT_FALSE(lane.await_turn());
+  EXPECT_FALSE(is_free(0, now));
+  EXPECT_TRUE(is_free(1, now));
+  ASSERT_TRUE(lane.enter(1, now + 40ms));
+  EXPECT_FALSE(is_free(0, now + 80ms));
+  lane.leave();
+  EXPECT_TRUE(is_free(0, now + 80ms));
+}
+
+TEST_F(LaneTest, OneThatStandsStillLosesItWithItsMargin) {
+  WaveLane lane = open(0);
+  ASSERT_TRUE(lane.enter(0, now));
+  EXPECT_FALSE(is_free(0, now + 49ms));
+  EXPECT_TRUE(is_free(0, now + 50ms));
+}
+
+TEST_F(LaneTest, OrSoonerWhereTheOthersCannotSpareThat) {
+  scenario = {.segment_ms = 160, .deadline_ms = 160, .spread_ms = 0};
+  WaveLane lane = open(0);
+  ASSERT_TRUE(lane.enter(0, now));
+  EXPECT_FALSE(is_free(0, now + 9ms));
+  EXPECT_TRUE(is_free(0, now + 10ms));
+}
+
+TEST_F(LaneTest, OneThatLeavesCallsTheNext) {
+  WaveLane lane = open(0);
+  ASSERT_TRUE(lane.enter(0, now));
+  std::future<bool> next = queue_up(0);
+  lane.leave();
+  ASSERT_EQ(next.wait_for(1min), std::future_status::ready);
+  EXPECT_TRUE(next.get());
+}
+
+TEST_F(LaneTest, TheEarlierSegmentGoesFirst) {
+  WaveLane lane = open(0);
+  ASSERT_TRUE(lane.enter(31, now));
+  std::future<bool> later = queue_up(32);
+  std::future<bool> earlier = queue_up(31);
+  EXPECT_FALSE(lane.enter(32, now));
+  EXPECT_TRUE(earlier.get());
+  EXPECT_EQ(later.wait_for(0s), std::future_status::timeout);
+  lane.leave();
+  EXPECT_TRUE(later.get());
+}
+
+TEST_F(LaneTest, CarriesNothingFromOneReceiverToAnother) {
+  EXPECT_EQ(write(lanes.get(), "x", 1), -1);
+}
+
+}  // namespace
+}  // namespace layercast
