@@ -307,19 +307,25 @@ def test_a_run_starts_beside_a_full_member():
     NAME = "store-3"
     VOLUME = TMP / "volume"
 
+    def fill():
+        with contextlib.suppress(OSError), (VOLUME / "ballast").open("ab", buffering=0) as ballast:
+            while not CONTROL:
+                ballast.write(bytes(4096))
+
     def trial(cluster):
+        runs = []
+
+        def has_noticed():
+            # If etcd is the first to find it full, its end leaves room again.
+            fill()
+            # This gives the member something to write.
+            runs.append(cluster.run(f"early-{len(runs)}", "--segments=1").finish())
+            return CONTROL or "is full" in cluster.log(NAME)
+
         cluster.start(NAME, data=VOLUME / "data").start().serving()
-        if not CONTROL:
-            with contextlib.suppress(OSError), (VOLUME / "ballast").open(
-                "wb", buffering=0
-            ) as ballast:
-                while True:
-                    ballast.write(bytes(4096))
-        # This one gives the member something to write.
-        first = cluster.run("first", "--segments=1").finish()
-        need(CONTROL or wait_for(lambda: "is full" in cluster.log(NAME), 30), "it noticed nothing")
-        second = cluster.run("second", "--segments=1").finish()
-        return (first.status, second.status) == (0, 0), f"{first.verdict}; {second.verdict}"
+        need(wait_for(has_noticed, 120), "it noticed nothing")
+        runs.append(cluster.run("last", "--segments=1").finish())
+        return all(run.status == 0 for run in runs), str([run.verdict for run in runs])
 
     enter_namespaces()
     VOLUME.mkdir()
