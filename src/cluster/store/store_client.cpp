@@ -40,9 +40,6 @@ std::string plan_key(RunId run, std::uint64_t segment) {
 
 KeyRange runs_after(std::uint64_t serial) { return {key_after(run_key(serial)), run_keys().end}; }
 
-// For a request that needs no plans.
-KeyRange no_marks() { return only(unfilled_keys().begin); }
-
 constexpr std::string_view kCopied = "-copied";
 constexpr std::string_view kPlansSaved = "-over-copied";
 constexpr std::string_view kCollected = "-collected";
@@ -103,7 +100,7 @@ Duration time_to_send(const Transaction& transaction) {
 KeyRange open_keys() { return with_prefix("open"); }
 
 // Why the member that gave these records takes no request, if so.
-std::optional<std::string> why_closed(const Records& records) {
+std::optional<std::string> why_closed(const Records& records, const KeyRange& marks) {
   const auto open = records.lower_bound(open_keys().begin);
   if (open != records.end() && open_keys().contains(open->first) && open->first != kOpenKey) {
     const std::size_t slash = open->first.find('/');
@@ -111,7 +108,8 @@ std::optional<std::string> why_closed(const Records& records) {
                        slash == std::string::npos ? "0.2.0" : open->first.substr(slash + 1),
                        LAYERCAST_VERSION);
   }
-  if (records.contains(kOpenKey) && unfilled_ranges(records).empty()) return std::nullopt;
+  const bool is_filled = records.lower_bound(marks.begin) == records.lower_bound(marks.end);
+  if (records.contains(kOpenKey) && is_filled) return std::nullopt;
   return "being rebuilt";
 }
 
@@ -203,9 +201,13 @@ std::vector<KeptRun> StoreClient::runs(Duration limit) {
 }
 
 std::uint64_t StoreClient::count_plans(RunId run, Duration limit) {
-  Transaction count = fresh_read(with_prefix(plans_prefix(run)));
+  const Transaction marks{.reads = {marks_over(plan_key(run, 0))}};
+  const std::vector<KeyRange> unfilled =
+      unfilled_ranges(transact(marks, BootClock::now() + limit).records);
+  const std::uint64_t first = unfilled.empty() ? 0 : last_number_in(unfilled.back().end);
+  Transaction count = fresh_read({plan_key(run, first), with_prefix(plans_prefix(run)).end});
   count.read_limit = 1;
-  return transact(count, BootClock::now() + limit).counts.front();
+  return first + transact(count, BootClock::now() + limit).counts.front();
 }
 
 void StoreClient::note_copied(const KeptRun& run, Duration limit) { note(run, kCopied, limit); }
@@ -262,7 +264,7 @@ void StoreClient::erase(std::span<const Deletion> deletions, Duration limit) {
   for (const Deletion& deletion : deletions) {
     Transaction transaction;
     add_deletion(deletion, transaction);
-    transact_durably(transaction, limit);
+    transact_durably(transaction, limit, unfilled_keys());
   }
   const std::uint64_t revision = transact({}, BootClock::now() + limit).revision;
   members_[current_].compact(revision);
@@ -289,7 +291,7 @@ Records StoreClient::read_durably(KeyRange range, Duration limit) {
 
 RunNews StoreClient::news_for(std::uint64_t known_serial, Duration limit) {
   const Transaction read{.reads = {{run_key(known_serial), run_keys().end}, only(kBegunKey)}};
-  Records records = transact(read, BootClock::now() + limit, no_marks()).records;
+  Records records = transact(read, BootClock::now() + limit).records;
   RunNews news;
   if (const auto begun = records.extract(kBegunKey)) news.begun = std::stoull(begun.mapped());
   const std::vector<KeptRun> runs = runs_in(records);
@@ -302,9 +304,8 @@ RunNews StoreClient::news_for(std::uint64_t known_serial, Duration limit) {
 std::optional<RunSettings> StoreClient::settings_of(const KeptRun& run, Duration limit) {
   std::string text;
   for (std::uint32_t piece = 0; piece < run.pieces; ++piece) {
-    const Records found = transact({.reads = {only(piece_key(run.serial, piece))}},
-                                   BootClock::now() + limit, no_marks())
-                              .records;
+    const Records found =
+        transact({.reads = {only(piece_key(run.serial, piece))}}, BootClock::now() + limit).records;
     if (found.empty() || found.begin()->second == kUndecided) return std::nullopt;
     text += decompress(found.begin()->second, "the stored run");
   }
@@ -431,7 +432,7 @@ EtcdGateway::Answer StoreClient::transact(Transaction transaction, Instant deadl
       patience_ =
           std::clamp<Duration>(2 * (BootClock::now() - start), kLeastPatience, kMostPatience);
       throw_if_cut();
-      const std::optional<std::string> closed = why_closed(answer.records);
+      const std::optional<std::string> closed = why_closed(answer.records, marks);
       if (!closed) {
         const auto open = answer.records.extract(kOpenKey);
         if (!transaction.last_keys_only) generation_ = std::stoull(open.mapped());

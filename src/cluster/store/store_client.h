@@ -95,6 +95,7 @@ class StoreClient {
   // Oldest first, and never stale.
   std::vector<KeptRun> runs(Duration limit);
   // Never stale. A run that is not listed may have some: towers give them back to a restored store.
+  // Each segment that is still being filled in counts as one.
   std::uint64_t count_plans(RunId run, Duration limit);
   // Nothing if the run has been erased, or lacks a piece.
   std::optional<RunSettings> settings_of(const KeptRun& run, Duration limit);
@@ -134,12 +135,15 @@ class StoreClient {
   void cancel() { cancelled_ = true; }
 
  private:
+  // For a request that needs no plans.
+  static KeyRange no_marks() { return only(unfilled_keys().begin); }
+
   // Tries until a member of an open generation answers, and none of `marks` is left there.
   EtcdGateway::Answer transact(Transaction transaction, Instant deadline,
-                               const KeyRange& marks = unfilled_keys());
+                               const KeyRange& marks = no_marks());
   // The same, until two ledgers hold all that it wrote and read, which it returns.
   Records transact_durably(const Transaction& transaction, Duration limit,
-                           const KeyRange& marks = unfilled_keys());
+                           const KeyRange& marks = no_marks());
 
   // The same for a whole range, page by page, and never stale.
   Records read_durably(KeyRange range, Duration limit);
@@ -149,7 +153,7 @@ class StoreClient {
 
   // What the keys hold, after creating them all unless any exists or a later run has begun.
   Records create(std::uint64_t serial, Records records, Duration limit,
-                 const KeyRange& marks = unfilled_keys());
+                 const KeyRange& marks = no_marks());
   // Also of starts that failed, and of runs that were erased.
   std::uint64_t highest_serial(Duration limit);
   bool publish(const RunSettings& settings, Duration limit);

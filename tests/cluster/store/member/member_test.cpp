@@ -157,8 +157,12 @@ TEST_F(StoreTest, OnlyWhatNeedsOlderPlansWaitsForThem) {
   EXPECT_THROW(store.commit(0, kRival, 500ms), StoreUnreachable);
   EXPECT_THROW(store.commit(6, kRival, 500ms), StoreUnreachable);
   EXPECT_THROW(store.await([&] { store.client().plans(1, {0, 9}, 500ms); }), StoreUnreachable);
-  EXPECT_THROW(store.await([&] { store.client().runs(500ms); }), StoreUnreachable);
+  const std::vector<Deletion> deletions{{.id = 1, .only_plans = true}};
+  EXPECT_THROW(store.await([&] { store.client().erase(deletions, 500ms); }), StoreUnreachable);
+  EXPECT_NO_THROW(store.await([&] { store.client().runs(60s); }));
+  store.await([&] { EXPECT_EQ(store.client().count_plans(1, 60s), 9); });
   store.gateway(0).transact({.deletes = {unfilled_keys()}});
+  store.await([&] { EXPECT_EQ(store.client().count_plans(1, 60s), 3); });
   EXPECT_EQ(store.commit(6, kFirst), kFirst);
 }
 
