@@ -21,14 +21,16 @@ The manual now says how to back up and restore.
 
 ## Cost
 A start takes 0.5 s for each million reports (112 MB, in the page cache), so about 3 s for each match of 1,000 hosts that a collector
-keeps. The other two acknowledge meanwhile. Damage that arises while a node runs is still found only by a read or the next start.
+keeps. The other two acknowledge meanwhile.
 
 ## Test
 `tests/cases`, case O10. `DamagedStore.AFileAndALogOfDifferentMomentsAreNoticed`, `Collectors.OneClaimsNoReportThatItHasNotRead`, and
 `test_nodes_are_backed_up_and_restored_as_the_manual_says`.
 
-## Still open, with no case
+## Damage while a node runs
 
-- As of c1d3c1c7, by reading, and not reproduced: Damage that arises while a node runs is found only by a read or a restart, so two copies can rot
-  unseen. A few flipped bits pass for a newer format, and keep a member down.
-- Fix (not tried): Check slowly in the background. Give the format's number a checksum.
+That was found only by a read or the next start, so all copies could rot unseen. A collector now reads 1,024 of its reports every 5 s, round and round, and has the kernel drop
+its file from the cache before each round. A match of 1,000 hosts takes about 7 hours. A member reads four records of its ledger after each comparison with etcd, through the kernel's cache.
+The tests are `Collectors.DamageThatNobodyAsksForIsFoundWhileTheArchiveIsOpen` and `LedgerTest.DamageThatNobodyAsksForIsFoundWhileItIsOpen`.
+
+Flipped bits in a ledger's format number do not keep a member down: `Ledger` takes a newer number over the same tables for damage.

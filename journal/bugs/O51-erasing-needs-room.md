@@ -19,15 +19,15 @@ between two. The log is moved into the file before each piece, and other work qu
 
 ## Cost
 
-Up to three syncs for each piece. The time for a whole match was not measured. A disk with no room for one piece, whose log is empty, still erases nothing.
+Up to three syncs for each piece. The time for a whole match was not measured.
 The move of the log needed room too: [B262](B262-log-that-cannot-be-moved.md).
 
 ## Test
 
 `tests/cases`, case O51. `ReportStoreTest.ALargeRunGoesInSmallPiecesThatLeaveTheListsTrue`.
 
-## Still open, with no case
+## A disk with no room at all
 
-- As of c1d3c1c7, by reading, and not reproduced: A disk with no room for 128 kB never erases an old run. A damaged file on a full disk is not served.
-  A full disk can hold up the store's rebuild.
-- Fix (not tried): Keep a reserve file, and free it for these steps.
+A collector now keeps 384 kB in the file `room-to-erase`. It frees them when a piece fails, and takes them again if it can once the run is gone. Case O51b shows it.
+
+A salvage, and a rebuild of the store, need room for a second copy of the data. No reserve could be that large. The node names its full disk, keeps its files, and goes on once there is room.

@@ -1,6 +1,8 @@
 #include "cluster/collector/archive.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <utility>
 
@@ -16,6 +18,19 @@ constexpr Duration kRetry = std::chrono::milliseconds(500);
 // A fast disk would otherwise be synced for nearly every report of a thousand hosts.
 constexpr Duration kCommitPeriod = std::chrono::milliseconds(20);
 constexpr std::size_t kFetchBytes = std::size_t{1} << 20;
+constexpr std::size_t kReportsPerScrub = 1024;
+
+// It holds the disk's room for the log of one step of erasing, until that is needed.
+Path reserve_beside(const Path& file) { return file.parent_path() / "room-to-erase"; }
+
+void free_reserve(const Path& file) { unlink(reserve_beside(file).c_str()); }
+
+void take_reserve_if_possible(const Path& file) {
+  constexpr off_t kBytes = 384 << 10;
+  const Descriptor reserve(
+      open(reserve_beside(file).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
+  if (reserve && fallocate(reserve.get(), 0, 0, kBytes) != 0) free_reserve(file);
+}
 
 }  // namespace
 
@@ -66,7 +81,7 @@ void Archive::open_for_writing() {
     store_.reset();
     if (damaged_) set_aside(file_);
     damaged_ = false;
-    check_log(file_);
+    check_log_for_tears(file_);
     store_ = std::make_unique<ReportStore>(file_, ReportStore::Access::kReadWrite);
     store_->verify();
   };
@@ -78,7 +93,9 @@ void Archive::open_for_writing() {
     open_verified();
   }
   salvage(file_, *store_);
-  if (room_ == RoomToErase::kKept) store_->keep_room_to_erase();
+  if (room_ == RoomToErase::kNotKept) return;
+  store_->keep_room_to_erase();
+  if (!needs_reserve_) take_reserve_if_possible(file_);
 }
 
 void Archive::add(std::vector<Report> reports, std::function<void(Receipt)> done) {
@@ -124,6 +141,30 @@ void Archive::try_the_disk() {
   const std::size_t bytes = *refused_bytes_;
   on_disk([this, bytes] { writable_store().try_adding(bytes); },
           [this, bytes](bool succeeded) { end_commit(succeeded, bytes); });
+}
+
+void Archive::scrub() {
+  // A salvage needs a disk that takes writes.
+  if (!open_ || !trouble_.empty() || held_.empty() || std::exchange(scrubbing_, true)) return;
+  unscrubbed_ = unscrubbed_.without(unscrubbed_.without(held_));
+  const bool begins_round = unscrubbed_.empty();
+  if (begins_round) unscrubbed_ = held_;
+  std::vector<ReportKey> keys = unscrubbed_.earliest(kReportsPerScrub);
+  for (const ReportKey& key : keys) unscrubbed_.remove(key);
+  std::erase_if(keys, [this](const ReportKey& key) { return in_memory_.contains(key); });
+  on_disk(
+      [this, begins_round, keys = std::move(keys)] {
+        if (begins_round) {
+          store().forget_pages();
+          check_log(file_);
+          store().verify_lists();
+        }
+        for (const ReportKey& key : keys) read_whole(store(), key);
+      },
+      [this](bool succeeded) {
+        scrubbing_ = false;
+        if (!succeeded) tidy_later();
+      });
 }
 
 void Archive::end_commit(bool succeeded, std::size_t bytes) {
@@ -208,8 +249,8 @@ void Archive::tidy() {
   const auto gone = std::make_shared<bool>();
   on_disk(
       [this, run, gone] {
-        ReportStore& reports = writable_store();
-        *gone = run && reports.erase_some(*run);
+        if (!run) writable_store();
+        *gone = run && erase_some(*run);
       },
       [this, run, gone](bool succeeded) {
         tidying_ = false;
@@ -218,6 +259,18 @@ void Archive::tidy() {
         if (!refused_bytes_) note_trouble({});
         if (!unerased_.empty()) tidy();
       });
+}
+
+bool Archive::erase_some(RunId run) {
+  try {
+    const bool is_gone = writable_store().erase_some(run);
+    if (is_gone && std::exchange(needs_reserve_, false)) take_reserve_if_possible(file_);
+    return is_gone;
+  } catch (const MachineFailure&) {
+    needs_reserve_ = room_ == RoomToErase::kKept;
+    if (needs_reserve_) free_reserve(file_);
+    throw;
+  }
 }
 
 void Archive::tidy_later() {

@@ -41,6 +41,10 @@ class Archive {
   // comes. Call it again and again.
   void try_the_disk();
 
+  // Reads the next few reports, round and round, so that damage is mended while other copies are
+  // still sound. Call it at a steady pace.
+  void scrub();
+
   // For a report's own writer, whose disk will not take it. It lasts until add() stores it.
   void hold_in_memory(Report report);
 
@@ -70,6 +74,7 @@ class Archive {
   // Erases a piece of what is left to erase, which may be nothing. That ends any trouble but a
   // write's.
   void tidy();
+  bool erase_some(RunId run);
   void tidy_later();
   void on_disk(std::function<void()> job, std::function<void(bool succeeded)> then);
   void note_trouble(const std::string& trouble);
@@ -90,16 +95,19 @@ class Archive {
   bool tidying_ = false;
   Subscription next_tidying_;
   Inventory held_;
+  Inventory unscrubbed_;  // In this round.
+  bool scrubbing_ = false;
   std::map<ReportKey, std::string> in_memory_;
   std::vector<Request> waiting_;
   Subscription next_opening_;
   Instant next_commit_;
   Subscription pause_;
 
-  // These three belong to the worker's thread.
+  // These four belong to the worker's thread.
   std::unique_ptr<ReportStore> store_;
   std::optional<MachineFailure> unwritable_;  // Why it could not be opened for writing.
   bool damaged_ = false;
+  bool needs_reserve_ = false;
   Worker worker_;
 };
 

@@ -6,10 +6,15 @@
 #include <cstdlib>
 #include <system_error>
 
+#include "core/base/exhausted.h"
+
 namespace layercast::inline base {
 
 void throw_errno(const std::string& attempt) {
-  throw MachineFailure(attempt + ": " + std::generic_category().message(errno));
+  const int cause = errno;
+  const std::string message = attempt + ": " + std::generic_category().message(cause);
+  if (is_exhaustion(cause)) throw Exhausted(message);
+  throw MachineFailure(message);
 }
 
 void refuse_newer_format(const std::string& what, double found, unsigned known) {

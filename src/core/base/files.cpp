@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "core/base/error.h"
+#include "core/base/exhausted.h"
 
 namespace layercast::inline base {
 namespace {
@@ -57,6 +58,7 @@ Descriptor::~Descriptor() {
 
 std::string read_file(const Path& path, std::size_t max_bytes) {
   const auto unreadable = [&] {
+    if (is_exhaustion(errno)) throw_errno("cannot read " + path.string());
     return BadInput("cannot read " + path.string() + ": " + std::generic_category().message(errno));
   };
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));

@@ -10,6 +10,8 @@
 #include <cerrno>
 #include <set>
 
+#include "core/base/exhausted.h"
+
 namespace layercast::inline results {
 namespace {
 
@@ -67,6 +69,10 @@ DamagedFile damaged(const Path& file, std::string_view sign) {
 // Our statements are sound, so one that does not fit the file shows damage too.
 [[noreturn]] void throw_failure(const Path& file, const SQLite::Exception& error) {
   const int code = error.getErrorCode();
+  if (code == SQLITE_NOMEM) errno = ENOMEM;
+  if ((code == SQLITE_NOMEM || code == SQLITE_CANTOPEN) && is_exhaustion(errno)) {
+    throw_errno("cannot use " + file.string());
+  }
   for (const int damage : {SQLITE_CORRUPT, SQLITE_NOTADB, SQLITE_ERROR, SQLITE_CONSTRAINT}) {
     if (code == damage) throw damaged(file, error.what());
   }
@@ -182,6 +188,11 @@ void Database::keep_room() {
   room_ = Descriptor(::open(file_.c_str(), O_WRONLY | O_CLOEXEC));
   if (!room_) throw_errno("cannot open " + file_.string());
   reserved_ = lseek(room_.get(), 0, SEEK_END);
+}
+
+void Database::forget_pages() {
+  sqlite3_db_release_memory(connection_->getHandle());
+  if (room_) posix_fadvise(room_.get(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
 void Database::reserve_room() {

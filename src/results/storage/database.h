@@ -46,6 +46,9 @@ class Database {
   // The same for one table and its indexes.
   void check_structure(const char* table);
 
+  // The next reads go to the file, and after `keep_room` to the disk itself.
+  void forget_pages();
+
   // Moves the log into the file, so that the next write takes its room and no more. It does nothing
   // that a reader or the disk forbids.
   void reuse_log() { connection_->tryExec("PRAGMA wal_checkpoint(PASSIVE)"); }

@@ -16,6 +16,7 @@ namespace {
 constexpr std::size_t kPageBytes = 4096;  // SQLite's default, which no file of ours changes.
 constexpr std::size_t kLinkBytes = 4;     // A page's number.
 constexpr std::size_t kLogHeaderBytes = 32;
+constexpr std::size_t kIndexHeaderBytes = 48;
 constexpr std::size_t kFrameHeaderBytes = 24;
 constexpr std::size_t kFrameBytes = kFrameHeaderBytes + kPageBytes;
 constexpr std::size_t kMostColumns = 5;
@@ -90,13 +91,21 @@ class Log {
     return false;
   }
 
-  // A process that is killed leaves neither a commit behind the break, nor a hole behind a commit.
-  bool is_torn_at(std::uint64_t first) const {
-    for (std::uint64_t frame = first + 1; frame < frames(); ++frame) {
+  bool has_any_commit_from(std::uint64_t first) const {
+    for (std::uint64_t frame = first; frame < frames(); ++frame) {
       if (is_commit(frame) && is_current(frame)) return true;
     }
-    return first + 1 < frames() && is_commit(first) && is_current(first) &&
-           page_number(first + 1) == 0;
+    return false;
+  }
+
+  // SQLite notes the log's end in its index after each sync, twice over. A power loss may leave an
+  // earlier end there.
+  std::uint64_t frames_by(const RawFile& index) const {
+    const std::string header = index.read(0, kIndexHeaderBytes);
+    if (header != index.read(kIndexHeaderBytes, kIndexHeaderBytes)) return 0;
+    std::uint32_t frames = 0;
+    std::memcpy(&frames, &header[16], sizeof(frames));
+    return header.substr(32, 8) == salt_ ? frames : 0;
   }
 
  private:
@@ -271,7 +280,11 @@ void refuse_broken_log(const Path& database, bool tears_too) {
   const auto break_in_log = [&]() -> std::optional<std::uint64_t> {
     const Log log(database);
     const std::uint64_t end = log.sound_frames();
-    const bool is_broken = log.has_synced_commit_from(end) || (tears_too && log.is_torn_at(end));
+    const auto is_torn = [&] {
+      return log.has_any_commit_from(end) ||
+             log.frames_by(RawFile(database.string() + "-shm")) > end;
+    };
+    const bool is_broken = log.has_synced_commit_from(end) || (tears_too && is_torn());
     return is_broken ? std::optional(end) : std::nullopt;
   };
   // A process that is writing can overtake one look, but then the next finds another end.

@@ -15,8 +15,9 @@ namespace layercast::inline results {
 // Throws DamagedFile if the database's log breaks off before a commit that was synced. SQLite would
 // take the break for the log's end and write over the rest, so ask before opening the database.
 void check_log(const Path& database);
-// Also if a commit stands behind the break. A power loss can tear the last one so, but a lost block
-// that ended the last but one looks the same. For a file's owner, whom a salvage costs only time.
+// Also if a commit stands at the break or behind it, or the log's index knows of one. A power loss
+// can tear the last one so, but damage looks the same. For a file's owner, whom a salvage costs
+// only time. This process must not have the database open.
 void check_log_for_tears(const Path& database);
 
 // A row of a table, or an entry of an index.

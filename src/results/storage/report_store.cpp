@@ -310,6 +310,8 @@ void ReportStore::verify() const {
   database_->read([&] { verify_rows(*database_); });
 }
 
+void ReportStore::forget_pages() { database_->forget_pages(); }
+
 void ReportStore::verify_lists() const {
   for (const char* table : {"runs", "writers"}) database_->check_structure(table);
 }

@@ -71,6 +71,8 @@ class ReportStore {
   void verify() const;
   // Throws DamagedFile unless the tables of runs and of incarnations are sound. It reads no report.
   void verify_lists() const;
+  // As Database's.
+  void forget_pages();
 
  private:
   std::unique_ptr<Database> database_;

@@ -4,6 +4,7 @@
 #include <iterator>
 #include <tuple>
 
+#include "core/base/exhausted.h"
 #include "results/format/envelope.h"
 #include "results/storage/damaged_files.h"
 #include "results/storage/raw_database.h"
@@ -15,6 +16,8 @@ template <typename Read>
 void attempt(ReportUnion::Troubles& troubles, const Read& read) {
   try {
     read();
+  } catch (const Exhausted&) {
+    throw;
   } catch (const MachineFailure& failure) {
     troubles.insert(failure.what());
   }

@@ -270,18 +270,11 @@ def test_a_bad_first_sector_is_set_aside():
     conclude(*trial(small_cluster(1, FORTY_PHONES)))
 
 
-@fault_case("O51")
-def test_a_nearly_full_collector_erases_a_run():
-    """A collector's disk has less room than a run takes when that run expires. The collector
-    must erase it, and not fill its disk for good in the attempt.
-
-    With --control, the disk keeps its room.
-    """
+def erase_a_run_with(room):
     VOLUME = TMP / "volume"
     REPORTS = VOLUME / "data/reports.db"
     LONG = "--segments=2000", "--set=segment_ms=5", "--set=plan_ahead=2000", "--set=spread_ms=0"
     SHORT = "--segments=1", "--set=segment_ms=250"
-    ROOM = 700_000
 
     def holds(run):
         with contextlib.closing(sqlite3.connect(f"file:{REPORTS}?mode=ro", uri=True)) as database:
@@ -295,9 +288,9 @@ def test_a_nearly_full_collector_erases_a_run():
         for later in range(3):
             cluster.run(f"later-{later}", *SHORT).result()
         cluster.stop("collector-1")  # That empties its log, which would else lend up to 4 MB.
-        need(REPORTS.stat().st_size > 1.5 * ROOM, "the run is too small")
+        need(REPORTS.stat().st_size > 1.5 * room, "the run is too small")
         if not CONTROL:
-            (VOLUME / "other-files").write_bytes(bytes(shutil.disk_usage(VOLUME).free - ROOM))
+            (VOLUME / "other-files").write_bytes(bytes(shutil.disk_usage(VOLUME).free - room))
         cluster.start("collector-1", data=REPORTS.parent)
         cluster.run("last", *SHORT).result()
         need(run_id("long") not in cluster.runs(), "it has not expired")
@@ -316,6 +309,21 @@ def test_a_nearly_full_collector_erases_a_run():
         conclude(*trial(small_cluster(8, FORTY_PHONES, place=lambda name: "127.105.51.1")))
     finally:
         subprocess.run(["umount", "--lazy", VOLUME])
+
+
+@fault_case("O51")
+def test_a_nearly_full_collector_erases_a_run():
+    """A collector's disk has less room than a run takes when that run expires. The collector
+    must erase it, and not fill its disk for good in the attempt.
+
+    With --control, the disk keeps its room.
+    """
+    erase_a_run_with(room=700_000)
+
+
+@fault_case("O51b")
+def test_a_collector_with_no_room_at_all_erases_a_run():
+    erase_a_run_with(room=0)
 
 
 @fault_case("R13")

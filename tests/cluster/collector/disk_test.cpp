@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "cluster/collector/archive.h"
 #include "cluster/collector/fixtures.h"
@@ -246,6 +247,23 @@ TEST_F(Collectors, OneRottenReportCostsNoOtherAndIsCopiedAgain) {
   ASSERT_TRUE(eventually([&] { return on_disk(file_of(0)) == 3; }));
   EXPECT_EQ(ReportStore(file_of(0), ReportStore::Access::kReadOnly).find(reports[1].key),
             reports[1]);
+}
+
+TEST_F(Collectors, DamageThatNobodyAsksForIsFoundWhileTheArchiveIsOpen) {
+  const std::vector<Report> reports{report_of(0, 0), report_of(0, 1, 2)};
+  const Path file = cluster.root / "archive.db";
+  ReportStore(file, ReportStore::Access::kReadWrite).add(reports);
+  const auto place = static_cast<std::streamoff>(read_file(file).find(reports[1].bytes));
+  Archive archive(
+      cluster.loop, file, [] {}, Archive::RoomToErase::kKept);
+  ASSERT_TRUE(eventually([&] { return archive.held().contains(reports[1].key); }));
+
+  std::fstream(file).seekp(place) << "rot";
+  const Subscription scrubs =
+      cluster.loop.every(std::chrono::milliseconds(10), [&] { archive.scrub(); });
+  ASSERT_TRUE(
+      eventually([&] { return archive.is_open() && !archive.held().contains(reports[1].key); }));
+  EXPECT_TRUE(archive.held().contains(reports[0].key));
 }
 
 TEST_F(Collectors, OneClaimsNoReportThatItHasNotRead) {

@@ -139,6 +139,32 @@ TEST_F(DamagedStore, ALastCommitThatWasTornIsNoDamage) {
   EXPECT_TRUE(claimed() == synced);
 }
 
+TEST_F(DamagedStore, ItsOwnerNoticesAnyDamageToTheLastCommit) {
+  add({0, 3});
+  const std::size_t end = file_size(Path(file.string() + "-wal"));
+  add({3, 4});
+  copy_open_store();
+  const std::string sound = read_file(copy_log);
+  const auto is_noticed = [&](const std::string& log) {
+    overwrite(copy_log, log);
+    return testing::Value([&] { check_log_for_tears(copy); }, testing::Throws<DamagedFile>());
+  };
+  const auto flipped = [&](std::size_t at) {
+    return std::string(sound).replace(at, 1, 1, static_cast<char>(sound[at] ^ 1));
+  };
+  EXPECT_TRUE(is_noticed(flipped(end + 100)));
+  EXPECT_TRUE(scavenged() == all);
+  EXPECT_TRUE(is_noticed(flipped(sound.size() - 1)));
+
+  overwrite(directory / "copy.db-shm", read_file(file.string() + "-shm"));
+  EXPECT_FALSE(is_noticed(sound));
+  for (std::size_t at = end; at < sound.size(); at += (at - end) % 4120 < 24 ? 4 : 1024) {
+    EXPECT_TRUE(is_noticed(flipped(at))) << at;
+    EXPECT_TRUE(is_noticed(sound.substr(0, at))) << at;
+    EXPECT_TRUE(is_noticed(sound.substr(0, at).append(sound.size() - at, '\0'))) << at;
+  }
+}
+
 TEST_F(DamagedStore, AFileAndALogOfDifferentMomentsAreNoticed) {
   const auto checkpoint = [&] { store.emplace(file, ReportStore::Access::kReadWrite); };
   add({0, 40});

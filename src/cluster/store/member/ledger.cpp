@@ -184,6 +184,13 @@ Records Ledger::read(const KeyRange& range, std::size_t limit) {
   });
 }
 
+void Ledger::scrub() {
+  constexpr std::size_t kRecords = 4;
+  if (unscrubbed_.empty()) database_->forget_pages();
+  const Records page = read({unscrubbed_, "\xff"}, kRecords);
+  unscrubbed_ = page.size() < kRecords ? "" : key_after(page.rbegin()->first);
+}
+
 bool Ledger::holds(const std::string& key, std::uint64_t digest) {
   const Records found = read(only(key), 1);
   return !found.empty() && digest_of(found.begin()->second) == digest;

@@ -42,6 +42,9 @@ class Ledger {
 
   // Overwrites what the keys held. A Deletion among them takes all that it covers away.
   void write(const Records& records);
+  // Reads the next few records, round and round, so that damage is found while other ledgers are
+  // still sound.
+  void scrub();
 
  private:
   void open(const Path& file);
@@ -53,6 +56,7 @@ class Ledger {
   std::uint64_t generation_by(const std::string& note);
 
   std::unique_ptr<Database> database_;
+  std::string unscrubbed_;  // The first such key of this round.
 };
 
 }  // namespace layercast::inline store

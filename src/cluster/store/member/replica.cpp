@@ -57,6 +57,7 @@ Headway Replica::advance(const MemberState& me) {
   filled_ = true;
   if (!sync_.compare()) return Headway::kSome;
   if (me.phase != Phase::kVoting) ledger_.set_generation(me.config->generation);
+  ledger_.scrub();
   sync_.set_joining(0);
   serves_while_filling_ = false;
   return Headway::kServing;

@@ -34,6 +34,20 @@ TEST_F(LedgerTest, ADeletionTakesAwayItsOwnRunAlone) {
   EXPECT_EQ(all(), left);
 }
 
+TEST_F(LedgerTest, DamageThatNobodyAsksForIsFoundWhileItIsOpen) {
+  Records records{{"z", "a precious value"}};
+  for (char key = 'q'; key < 'z'; ++key) records[{key}] = "another";
+  Ledger(file).write(records);
+  const auto place = static_cast<std::streamoff>(read_file(file).find("precious"));
+  Ledger ledger(file);
+  const auto scrub_all = [&] {
+    for (std::size_t step = 0; step < records.size(); ++step) ledger.scrub();
+  };
+  scrub_all();
+  std::fstream(file).seekp(place) << "rot";
+  EXPECT_THROW(scrub_all(), DamagedFile);
+}
+
 TEST_F(LedgerTest, OneChangedByteSetsItAsideAndCostsOneRecord) {
   Ledger(file).write({{"q", "before"}, {"r", "a precious value"}, {"s", "after"}});
   Ledger(file).set_generation(7);
