@@ -32,7 +32,8 @@ struct IncarnationProgress {
 struct Predecessor {
   IncarnationProgress progress;
   Death death = Death::kKilled;
-  // An earlier release wrote it, and its run gets no record of this one's format.
+  // An earlier release wrote it, and its run gets no record of this one's format. Or it is a
+  // tower's, and may come from a backup.
   bool is_outdated = false;
 };
 

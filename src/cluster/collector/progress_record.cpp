@@ -1,6 +1,7 @@
 #include "cluster/collector/progress_record.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -135,6 +136,13 @@ void overwrite(const Path& file, const std::string& bytes, const std::string& dr
   if (!put(bytes, 0)) unlink(file.c_str());
 }
 
+// A write sets both times. An archiver gives the file its old time of modification afterwards.
+bool may_be_restored(const Path& file) {
+  struct stat status {};
+  return stat(file.c_str(), &status) == 0 && (status.st_ctim.tv_sec != status.st_mtim.tv_sec ||
+                                              status.st_ctim.tv_nsec != status.st_mtim.tv_nsec);
+}
+
 void sync_with_its_name(const Path& file) {
   for (const Path& path : {file, file.parent_path()}) {
     const Descriptor opened(open(path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -158,7 +166,8 @@ std::optional<Predecessor> read_progress(const Path& file, const Path& memory_co
          if_sound(tail.fed, tail.fed_checksum), if_sound(tail.unsealed, tail.unsealed_checksum),
          drafts_in(std::string_view(bytes).substr(kSectorBytes))},
         death_of(head.incarnation, tail, now),
-        format_of(record) < kOldestFormatOfTodaysRule};
+        format_of(record) < kOldestFormatOfTodaysRule ||
+            (head.host >= kFirstTowerWriter && may_be_restored(file))};
   } catch (const BadInput&) {
     return std::nullopt;
   }

@@ -2,7 +2,7 @@
 
 import time
 
-from cases.harness.case import CONTROL, conclude, wait_for
+from cases.harness.case import CONTROL, conclude, need, wait_for
 from cases.harness.cluster import COLLECTORS, FOUR_PHONES, STORES, TOWERS, small_cluster
 from cases.harness.commands import faults, rows, run_id
 from cases.marks import fault_case
@@ -124,3 +124,32 @@ def test_a_restore_of_all_nodes_puts_no_aired_segment_off_air():
     fetched = cluster.start().serving().fetch("copy", "--wait=3")
     off_air = newly_off_air()
     conclude(off_air == 0, f"the copy is {fetched.verdict} with {off_air} more rows off air")
+
+
+@fault_case("KA37b")
+def test_nor_does_it_if_the_restored_nodes_go_on_with_the_run():
+    """With --control, they only restart."""
+
+    def await_video(out, after, count):
+        def played():
+            cluster.fetch(out, "--wait=0")
+            return {row.segment for row in rows(out) if row.layer > 0 and row.segment > after}
+
+        need(wait_for(lambda: len(played()) >= count, 60), "the run is not on air")
+        return played()
+
+    cluster = small_cluster(1, FOUR_PHONES).start().serving()
+    cluster.run("match", "--segments=300").on_air().kill()
+    before = await_video("match", -1, 1)
+    cluster.stop()
+    cluster.back_up(*cluster.names)
+    cluster.start().serving()
+    aired = await_video("match", max(before), 5)
+    cluster.stop()
+    if not CONTROL:
+        cluster.restore(*cluster.names)
+    cluster.start().serving()
+    need(wait_for(cluster.runs, 60), "the store does not answer")
+    await_video("copy", max(aired), 1)
+    denied = aired & {row.segment for row in rows("copy") if row.cause == "off_air"}
+    conclude(not denied, f"segments {sorted(denied)} were played, and are off air")
