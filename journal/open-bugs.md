@@ -5,7 +5,7 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Lost data
 
-- Left over from [C21](bugs/C21-older-run-breaks-the-chain.md), [O10](bugs/O10-collector-believes-its-lists.md), [O51](bugs/O51-erasing-needs-room.md)
+- Left over from [C21](bugs/C21-older-run-breaks-the-chain.md)
 
 ## A false `kept`
 
@@ -48,7 +48,7 @@ each first. Where a fix left something over, the end of its file says what.
 - [KA18](bugs/KA18-lossy-tcp-starves-the-feed.md): With UDP blocked, a small loss starves the feed
 - [KA20](bugs/KA20-failure-after-the-trial.md): A failure between a run's trial and its air time costs two runs
 - [KA21](bugs/KA21-planning-looks-hung.md): Planning can take many minutes
-- Left over from [KA19](bugs/KA19-cluster-checks-no-memory.md), [B260](bugs/B260-lost-run-through-a-restarted-host.md), [P6](bugs/P6-time-lost.md),
+- Left over from [KA19](bugs/KA19-cluster-checks-no-memory.md), [P6](bugs/P6-time-lost.md),
   [P10](bugs/P10-one-plan-at-a-time.md), [S552](bugs/S552-status-gives-up-on-a-large-cluster.md)
 
 ## Security

@@ -32,8 +32,6 @@ but does reach a restarted one, has no sign of the new run, and still gives out 
 
 `tests/cases`, case B260. `FeedLinkTest.ARunInDoubtGoesToANodeWithoutOneUntilAPeerOffersAnother`.
 
-## Still open, with no case
+## What is left
 
-- As of c1d3c1c7, by reading, and not reproduced: A tower that alone knows a lost run can still give it to a restarted host. A rebuild of the store
-  can bring back a run that replaces the one on air.
-- Fix (not tried): Let the doubt travel with the run, and keep `begun` in the ledgers.
+[V28](V28-lost-run-returns-after-a-restart.md).

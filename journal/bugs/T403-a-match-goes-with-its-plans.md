@@ -13,8 +13,11 @@ To make room, the store deleted the run's key and settings with its plans.
 A record of deletion can cover the plans alone. The rest goes when the run expires.
 
 ## Cost
-The store keeps such a run's settings for longer. A new copy has every outcome, but no plans. So it cannot hold what was heard against them,
-and reads `incomplete` with that reason.
+The store keeps such a run's settings for longer.
+
+## A copy without plans
+It had every outcome, but read `incomplete`. Plans follow from the settings, so a fetch now makes the dropped ones again, and keeps each whose digest a host has heard.
+That takes as long as the towers' planning did, and needs the run's video. Case T403 shows it.
 
 ## Test
 `StoreClientTest.ARunOutlastsItsPlans`, and the model in `kept_runs_test.cpp`.

@@ -10,6 +10,8 @@
 #include "cluster/control/registry/running_cluster.h"
 #include "cluster/control/run/collection.h"
 #include "cluster/control/run/kept_runs.h"
+#include "cluster/control/run/listing.h"
+#include "cluster/control/run/replanning.h"
 #include "cluster/store/serial.h"
 #include "core/scenario/load.h"
 #include "results/export/json.h"
@@ -20,7 +22,7 @@ namespace {
 
 constexpr std::uint32_t kUsualWaitSeconds = 30;
 // For the reports that are still on their way.
-constexpr std::uint32_t kShortWaitSeconds = 5;
+constexpr Duration kShortWait = std::chrono::seconds(5);
 
 std::uint32_t host_called(const std::string& name, std::uint32_t hosts) {
   for (std::uint32_t host = 0; host < hosts; ++host) {
@@ -35,18 +37,24 @@ bool names_run(const std::string& name, RunId id) {
   return name == fmt::format("{:016x}", id) || name == std::to_string(id);
 }
 
-// Most of what its hosts then owe will never come.
-bool was_cut_short(const RunSettings& settings, const ClusterDirectory& cluster) {
+// What the store shows of a run.
+struct Fate {
+  bool was_cut_short = false;  // So early that its last segment has no plan.
+  bool plans_dropped = false;
+};
+
+Fate fate_of(const RunSettings& settings, const ClusterDirectory& cluster) {
   StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
-  const Duration limit = std::chrono::seconds(kShortWaitSeconds);
   try {
-    const std::vector<KeptRun> runs = store.runs(limit);
+    const std::vector<KeptRun> runs = store.runs(kShortWait);
     const auto run = std::ranges::find(runs, settings.id, &KeptRun::id);
-    return run != runs.end() && !run->plans_dropped && runs.back().id != settings.id &&
-           store.plans(settings.id, Range::only(settings.scenario.segments - 1), limit)
-               .plans.empty();
+    if (run == runs.end() || runs.back().id == settings.id) return {};
+    const Range last = Range::only(settings.scenario.segments - 1);
+    return {.was_cut_short =
+                !run->plans_dropped && store.plans(settings.id, last, kShortWait).plans.empty(),
+            .plans_dropped = run->plans_dropped};
   } catch (const StoreUnreachable&) {
-    return false;
+    return {};
   }
 }
 
@@ -97,20 +105,23 @@ class ReportCommand : public Command {
     return std::chrono::seconds(std::max(wait_seconds_.value_or(kUsualWaitSeconds), 1U));
   }
 
-  std::uint32_t seconds_to_wait_for(const RunDirectory& run,
-                                    const ClusterDirectory& cluster) const {
-    if (wait_seconds_) return *wait_seconds_;
-    if (!was_cut_short(run.settings(), cluster)) return kUsualWaitSeconds;
-    announce("The run left the air before its end, so nobody will report the rest.");
-    return kShortWaitSeconds;
+  // Most of what the hosts of a run that was cut short owe will never come.
+  Wait wait_for(const RunDirectory& run, const ClusterDirectory& cluster) const {
+    if (wait_seconds_) return {std::chrono::seconds(*wait_seconds_)};
+    const auto shorten = [] {
+      announce("The run left the air before its end, so nobody will report the rest.");
+      return kShortWait;
+    };
+    return fate_of(run.settings(), cluster).was_cut_short ? Wait{shorten()}
+                                                          : Wait{patience(), shorten};
   }
 
   ExitStatus list(const ClusterDirectory& cluster) const {
-    StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
+    Listing listing(cluster, patience());
     nlohmann::ordered_json runs = nlohmann::ordered_json::array();
     std::vector<Row> rows{{"Run", "Started", "Name", "Collected", "Segments", "Plans", "Phones"}};
-    for (const KeptRun& run : runs_to_fetch(store, cluster, patience())) {
-      const std::optional<RunSettings> settings = store.settings_of(run, patience());
+    for (const KeptRun& run : listing.runs()) {
+      const std::optional<RunSettings> settings = listing.settings_of(run);
       if (!settings) continue;
       const Scenario& scenario = settings->scenario;
       const std::string id = fmt::format("{:016x}", run.id);
@@ -135,13 +146,13 @@ class ReportCommand : public Command {
   }
 
   RunDirectory begin_copy(const ClusterDirectory& cluster) const {
-    StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
-    std::vector<KeptRun> runs = runs_to_fetch(store, cluster, patience());
+    Listing listing(cluster, patience());
+    std::vector<KeptRun> runs = listing.runs();
     if (run_) {
       std::erase_if(runs, [this](const KeptRun& run) { return !names_run(*run_, run.id); });
     }
     const std::optional<RunSettings> settings =
-        runs.empty() ? std::nullopt : store.settings_of(runs.back(), patience());
+        runs.empty() ? std::nullopt : listing.settings_of(runs.back());
     if (!settings) {
       throw BadInput(run_ ? fmt::format("the cluster holds no run {}; --list shows its runs", *run_)
                           : directory_->string() + " holds no run, and nor does the cluster");
@@ -151,6 +162,8 @@ class ReportCommand : public Command {
       announce("The collectors have erased its reports, since another directory has had them all.");
     } else if (runs.back().plans_dropped) {
       announce("The store has dropped its plans to make room, since another directory has them.");
+    } else if (listing.is_lost_by_the_store(runs.back())) {
+      announce("The store has lost this run, so plans may be lacking.");
     }
     return RunDirectory::create(*directory_, *settings);
   }
@@ -158,8 +171,11 @@ class ReportCommand : public Command {
   void collect(RunDirectory& run, const std::set<std::uint32_t>& write_offs) const {
     if (run.settings().simulated) throw BadInput("--cluster: a simulation has no cluster");
     const RunningCluster cluster(*cluster_);
-    const std::chrono::seconds wait(seconds_to_wait_for(run, cluster));
-    const Copy copy = fetch(run, cluster, wait, progress_line());
+    const Copy copy = fetch(run, cluster, wait_for(run, cluster), progress_line());
+    if (copy.offered && copy.plans < run.settings().scenario.segments &&
+        fate_of(run.settings(), cluster).plans_dropped) {
+      plan_again(run, progress_line());
+    }
     if (!write_offs.empty()) run.write_off(write_offs);
     declare_collected(run, copy, cluster, announce);
   }

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/collector/catalogue.h"
 #include "cluster/collector/exchange.h"
 #include "cluster/collector/reporter.h"
 #include "cluster/collector/retention.h"
@@ -24,6 +25,7 @@ constexpr Duration kOperatorOfferPeriod = 200ms;
 constexpr std::size_t kReportsPerDelivery = 4096;
 
 constexpr Duration kReviewPeriod = 100ms;
+constexpr Duration kScrubPeriod = 5s;
 
 // A witness that reads too slowly is dropped.
 constexpr std::size_t kMaxWitnessBacklog = std::size_t{16} << 20;
@@ -35,7 +37,11 @@ class Collector final : public Role {
         archive_(
             context.loop, context.data_directory / kReportsFile, [this] { start_over(); },
             Archive::RoomToErase::kKept),
-        reviews_(context.loop.every(kReviewPeriod, [this] { review(); })) {}
+        reviews_(context.loop.every(kReviewPeriod, [this] { review(); })),
+        scrubs_(context.loop.every(kScrubPeriod, [this] {
+          archive_.scrub();
+          catalogue_.tidy();
+        })) {}
 
   RoleStatus status() const override {
     RoleStatus status{.ready = archive_.is_open() && caught_up_, .trouble = archive_.trouble()};
@@ -189,6 +195,8 @@ class Collector final : public Role {
   Archive archive_;
   Instant started_;
   bool caught_up_ = false;
+  Catalogue catalogue_{context_, retention_,
+                       [this] { return status().ready ? &archive_.held() : nullptr; }};
   std::vector<std::unique_ptr<Taker>> peers_;
   std::multimap<std::uint32_t, std::unique_ptr<Taker>> writers_;
   std::vector<std::unique_ptr<Taker>> supervisors_;
@@ -197,6 +205,7 @@ class Collector final : public Role {
   std::vector<std::unique_ptr<Link>> witnesses_;
   std::vector<Subscription> services_;
   Subscription reviews_;
+  Subscription scrubs_;
 };
 
 }  // namespace

@@ -194,19 +194,24 @@ void Taker::renew_claim(Inventory& answer) {
 void Taker::take(Delivery delivery) {
   std::vector<Report> welcome;
   std::vector<Refusal> foreign;
+  std::vector<ReportKey> unwanted;
   for (Report& report : delivery.reports) {
     const ReportKey& key = report.key;
     if (options_.host.value_or(key.host) != key.host) {
       foreign.push_back({key, "a host may only report as itself"});
     } else if (options_.run.value_or(key.run) != key.run) {
       foreign.push_back({key, "that run was not asked for"});
+    } else if (options_.is_unwanted(report)) {
+      unwanted.push_back(key);
+      archive().hold_in_memory(std::move(report));
     } else {
       welcome.push_back(std::move(report));
     }
   }
   storing_ = true;
-  archive().add(std::move(welcome), while_open([this, foreign](Receipt receipt) {
+  archive().add(std::move(welcome), while_open([this, foreign, unwanted](Receipt receipt) {
                   storing_ = false;
+                  receipt.stored.insert(receipt.stored.end(), unwanted.begin(), unwanted.end());
                   if (!receipt.stored.empty()) progress_at_ = BootClock::now();
                   receipt.refused.insert(receipt.refused.end(), foreign.begin(), foreign.end());
                   for (const ReportKey& key : receipt.stored) learnt().add(key);

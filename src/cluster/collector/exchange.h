@@ -114,6 +114,8 @@ class Taker final : public Exchange {
     std::function<bool(RunId)> has_expired = [](RunId) { return false; };
     // With `run`: what other givers are bringing. It claims to hold that too, for as long as it is.
     std::function<Inventory()> coming = [] { return Inventory(); };
+    // It holds such a report in memory only.
+    std::function<bool(const Report&)> is_unwanted = [](const Report&) { return false; };
   };
 
   Taker(Archive& archive, std::unique_ptr<Link> link, Options options);

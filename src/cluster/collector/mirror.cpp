@@ -16,9 +16,9 @@ Mirror::Mirror(Loop& loop, Network& network, const Layout& layout, RunId run, co
 void Mirror::dial_collectors() {
   collectors_.clear();
   for (const Node& node : nodes_) {
-    const auto coming = [this, earlier = collectors_.size()] { return coming_from_first(earlier); };
-    collectors_.push_back(std::make_unique<Taker>(archive_, network_.dial(node, kTakeService, {}),
-                                                  Taker::Options{.run = run_, .coming = coming}));
+    options_.coming = [this, earlier = collectors_.size()] { return coming_from_first(earlier); };
+    collectors_.push_back(
+        std::make_unique<Taker>(archive_, network_.dial(node, kTakeService, {}), options_));
   }
 }
 

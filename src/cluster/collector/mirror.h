@@ -18,6 +18,10 @@ class Mirror {
  public:
   Mirror(Loop& loop, Network& network, const Layout& layout, RunId run, const Path& file);
 
+  // Such reports count as copied, but do not reach the file. Call it before the loop runs.
+  using Filter = std::function<bool(const Report&)>;
+  void leave_out(Filter unwanted) { options_.is_unwanted = std::move(unwanted); }
+
   // The file exists, with its tables.
   bool is_open() const { return archive_.is_open(); }
 
@@ -52,6 +56,7 @@ class Mirror {
   Network& network_;
   const std::vector<Node> nodes_;
   const RunId run_;
+  Taker::Options options_{.run = run_};
   Archive archive_;
   std::vector<std::unique_ptr<Taker>> collectors_;
 };

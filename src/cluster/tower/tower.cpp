@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "cluster/collector/catalogue.h"
 #include "cluster/collector/reporter.h"
 #include "cluster/collector/roll_call.h"
 #include "cluster/evidence/send_log.h"
@@ -36,6 +37,7 @@ class Tower : public Role {
                       .encoded = [this] { wake(); },
                       .sent = std::bind_front(&Tower::note_sent, this)}),
         reporter_(context),
+        settings_(context),
         rolls_(context.network, context.layout, std::bind_front(&Tower::note_roll, this)),
         watcher_(context, run_, time_links_),
         ledgers_(context) {
@@ -89,11 +91,18 @@ class Tower : public Role {
     if (begun < left.scenario.segments) reporter_.mark_run_ended(left.id, begun);
   }
 
+  // `stop` returns once it sees a blank run's.
+  void note_serial() {
+    if (run_.fixed() && run_.fixed()->settings.blank && !plans_.is_on_disk()) return;
+    highest_serial_ = std::max(highest_serial_, run_.serial());
+  }
+
   void begin_run() {
     if (const auto left = std::exchange(current_, run_.fixed())) record_end_of(left->settings);
-    highest_serial_ = std::max(highest_serial_, run_.serial());
     server_.begin_run();
     plans_.begin_run();
+    note_serial();
+    settings_.offer(run_.fixed()->settings);
     transmitter_.begin_run();
     send_log_.reset();
     wake();
@@ -148,6 +157,7 @@ class Tower : public Role {
     run_.hold_over(BootClock::now());
     const std::optional<Duration> next_bundle = transmitter_.advance();
     plans_.advance();
+    note_serial();
     const Instant now = BootClock::now();
     time_links_.tend(now);
     server_.beat(now);
@@ -168,6 +178,7 @@ class Tower : public Role {
   Transmitter transmitter_;
   std::optional<SendLog> send_log_;  // Once the time is known.
   Reporter reporter_;
+  CatalogueLinks settings_;
   RollLinks rolls_;
   RunWatcher watcher_;
   LedgerWatch ledgers_;

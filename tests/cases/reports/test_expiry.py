@@ -1,8 +1,8 @@
 """When the cluster lets a run go."""
 
 from cases.harness.case import conclude, need
-from cases.harness.cluster import FORTY_PHONES, small_cluster
-from cases.harness.commands import run_id, summary
+from cases.harness.cluster import FORTY_PHONES, FOUR_PHONES, small_cluster
+from cases.harness.commands import rows, run_id, sets, summary
 from cases.marks import fault_case
 
 
@@ -21,3 +21,18 @@ def test_a_host_that_said_goodbye_keeps_no_run_on_the_cluster():
             cluster.run(f"later-{number}", "--segments=1").result()["unreported"] == 0, "not whole"
         )
     conclude(run_id("match") not in cluster.runs(), f"it keeps {len(cluster.runs())} runs")
+
+
+@fault_case("T403")
+def test_a_run_whose_plans_made_room_is_fetched_with_the_same_verdict():
+    """It has more plans than the store keeps. Its segments are short only to save time."""
+    cluster = small_cluster(1, FOUR_PHONES).start().serving()
+    brief = sets(segment_ms=2, spread_ms=0, plan_ahead=5001)
+    verdict = cluster.run("match", "--force", "--segments=5001", *brief).result()
+    cluster.run("next", "--force", "--segments=1").result()
+    need(cluster.runs()[run_id("match")]["plans"] == 0, "the plans were not dropped")
+    again = cluster.fetch("again", "--run", run_id("match")).json
+    conclude(
+        again["reason_kinds"] == verdict["reason_kinds"] and [*rows("again")] == [*rows("match")],
+        f"{verdict['reason_kinds']} became {again['reason_kinds']}",
+    )

@@ -377,3 +377,29 @@ def test_a_lost_collector_locks_out_no_run():
     need("verdict" in fetch.json, fetch.said)
     third = cluster.run("third", "--segments=1")
     conclude(third.goes_on_air(), fetch.said + third.said)
+
+
+@fault_case("V28")
+def test_a_forgotten_run_does_not_return_by_a_tower_and_a_host_that_start_first():
+    """As B260, but the site restarts, and the tower with the lost run meets a host before any
+    other node is back.
+
+    With --control, the clocks agree.
+    """
+
+    def has_taken_the_lost_run(name):
+        return run_id("lost") in cluster.log(name).rpartition(run_id("match"))[2]
+
+    cluster = small_cluster(1, FOUR_PHONES).start().serving()
+    others = [name for name in cluster.names if name != "tower-2"]
+    ahead = shim(CLOCK_SHIFT_S=0 if CONTROL else 3600)
+    cluster.run("lost", "--segments=2000", prefix=ahead).on_air().kill()
+    cluster.kill()
+    cluster.wipe(*others)
+    cluster.start(*others).serving().run("match", "--segments=2000").on_air().kill()
+    cluster.kill()
+    cluster.start("tower-2", "host-1")
+    wait_for(lambda: has_taken_the_lost_run("host-1"), 10)
+    cluster.start().serving()
+    taken = wait_for(lambda: has_taken_the_lost_run("tower-1"), 10)
+    conclude(not taken, f"tower-1 took the lost run: {taken}")

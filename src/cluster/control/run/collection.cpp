@@ -5,8 +5,10 @@
 #include <set>
 
 #include "cluster/collector/retention.h"
+#include "cluster/collector/salvage.h"
 #include "cluster/control/run/duty_cycle.h"
 #include "cluster/control/run/kept_runs.h"
+#include "cluster/control/run/replanning.h"
 #include "os/machine.h"
 #include "results/evidence/gaps.h"
 #include "results/evidence/host_clocks.h"
@@ -65,8 +67,7 @@ struct ReadBack {
   bool reaches_the_end = false;
 };
 
-std::optional<ReadBack> read_back(const RunDirectory& run) {
-  if (!run.verified_plans() || !run.has_sound_outcomes()) return std::nullopt;
+ReadBack read_reports(const RunDirectory& run) {
   const ReportStore reports(run.outcomes_file(), ReportStore::Access::kReadOnly);
   ReadBack found{.hosts_owing = hosts_that_owe(reports, run.settings()),
                  .has_a_towers_last_word = has_last_word_of_a_tower(reports, run.settings())};
@@ -74,7 +75,33 @@ std::optional<ReadBack> read_back(const RunDirectory& run) {
     found.reaches_the_end |=
         writer.first < kFirstTowerWriter && segments.contains(run.settings().scenario.segments - 1);
   }
+  // No host may be left to report the last segment.
+  found.reaches_the_end |= found.hosts_owing.empty() && found.has_a_towers_last_word;
   return found;
+}
+
+std::optional<ReadBack> read_back(const RunDirectory& run) {
+  if (!run.verified_plans() || !run.has_sound_outcomes()) return std::nullopt;
+  return read_reports(run);
+}
+
+bool is_whole_already(const RunDirectory& run) {
+  const ReadBack found = read_reports(run);
+  return found.reaches_the_end && found.has_a_towers_last_word &&
+         std::ranges::includes(run.written_off(), found.hosts_owing);
+}
+
+// See kEveryHost.
+bool says_that_collectors_forgot(const Report& report) {
+  if (report.key.segment < kFirstMark || flaw_in(report)) return false;
+  const auto record = std::get<Incarnation>(unseal(report));
+  return record.unsaved && record.unsaved->host == kEveryHost;
+}
+
+bool has_ended_early(const ReportStore& reports, RunId run) {
+  return std::ranges::any_of(incarnations_in(reports, run), [](const Incarnation& record) {
+    return record.host >= kFirstTowerWriter && record.mark && record.mark->ended_before;
+  });
 }
 
 void let_collectors_forget(std::span<const RunId> runs, const ClusterDirectory& cluster) {
@@ -115,7 +142,7 @@ std::optional<std::string> note_copy(const RunDirectory& run, const Copy& copy,
       !is_stored && std::ranges::count(store.deletions(kDeclaring), id, &Deletion::id) > 0;
   // One that no collector has either is not this cluster's, and must not push its runs out.
   const bool has_plans =
-      is_stored || is_deleted || (copy.offered && copy.plans == run.settings().scenario.segments);
+      is_stored || is_deleted || (copy.offered && copy.plans >= store.count_plans(id, kDeclaring));
   const bool is_over = found->reaches_the_end || is_deleted || (is_stored && id != runs.back().id);
   const bool has_all = is_over && copy.of_all_collectors;
   // A write-off also gives up the towers' last records.
@@ -248,6 +275,9 @@ Copy Collection::await_reports(Instant due, const StopRequest& stop, const Progr
     if (!is_last_look && !looks.is_due(began)) continue;
     if (!reports) reports.emplace(run_.outcomes_file(), ReportStore::Access::kReadOnly);
     const auto before = std::exchange(owed, unreported_segments(*reports, run_.settings()));
+    if (if_cut_short_ && has_ended_early(*reports, run_.settings().id)) {
+      wait_at_most(std::exchange(if_cut_short_, nullptr)());
+    }
     const bool has_all = mirror_.has_all();
     const bool acknowledged = has_all && mirror_.all_acknowledged();
     const Instant now = BootClock::now();
@@ -316,45 +346,31 @@ void Collection::await_plans(const StopRequest& stop) {
 // Only a confirmed plan goes on air.
 void Collection::settle_rivals() {
   for (const Plan& rival : rivals_) {
-    std::set<PlanDigest> heard;
     const ReportStore reports(run_.outcomes_file(), ReportStore::Access::kReadOnly);
-    for (const Report& report : reports.of_segment(run_.settings().id, rival.segment)) {
-      const auto content = unseal(report);
-      if (const auto* batch = std::get_if<Batch>(&content)) {
-        heard.insert(batch->plans_heard.begin(), batch->plans_heard.end());
-      }
-    }
+    const std::set<PlanDigest> heard = plans_heard(reports, run_.settings().id, rival.segment);
     if (heard == std::set{digest(rival)}) run_.add_plans({&rival, 1});
   }
 }
 
-std::vector<KeptRun> runs_to_fetch(StoreClient& store, const ClusterDirectory& cluster,
-                                   Duration limit) {
-  std::vector<KeptRun> runs = store.runs(limit);
-  Loop loop;
-  Network network(loop, cluster.keys_of(kOperator));
-  // A store that was restored from a backup has forgotten what it let the collectors erase.
-  const std::set<RunId> erased =
-      ask_expired(loop, network, cluster.layout(), std::min(limit, kLinkTimeout));
-  for (KeptRun& run : runs) {
-    if (erased.contains(run.id)) run.whole_since = kWholeRunsKept;
-  }
-  return fetchable(std::move(runs));
-}
-
-Copy fetch(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,
+Copy fetch(RunDirectory& run, const ClusterDirectory& cluster, const Wait& wait,
            const Progress& progress) {
   allow_links_to(cluster.layout().nodes.size());
   Loop loop;
   const StopRequest stop(loop);
   Network network(loop, cluster.keys_of(kOperator));
+  const bool is_sound = exists(run.outcomes_file()) && run.has_sound_outcomes();
   // Mending drops what is damaged, and with it every sign of the damage.
-  if (exists(run.outcomes_file()) && !run.has_sound_outcomes() &&
+  if (exists(run.outcomes_file()) && !is_sound &&
       !is_on_a_collector(loop, network, cluster.layout(), run.settings().id,
-                         std::max(limit, kLinkTimeout))) {
+                         std::max(wait.limit, kLinkTimeout))) {
     return {};
   }
-  return Collection(loop, network, cluster, run).finish(BootClock::now(), limit, stop, progress);
+  const bool is_whole = is_sound && is_whole_already(run);
+  Collection collection(loop, network, cluster, run);
+  // What they have lost since, this directory has.
+  if (is_whole) collection.leave_out(says_that_collectors_forgot);
+  collection.if_cut_short(wait.if_cut_short);
+  return collection.finish(BootClock::now(), wait.limit, stop, progress);
 }
 
 void declare_collected(const RunDirectory& run, const Copy& copy, const ClusterDirectory& cluster,

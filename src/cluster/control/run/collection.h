@@ -42,6 +42,9 @@ class Collection {
   // if the directory cannot take them. After a stop it only copies plans, and briefly.
   Copy finish(Instant due, Duration limit, const StopRequest& stop, const Progress& progress,
               const AllWell& all_well = cannot_tell);
+  void leave_out(Mirror::Filter unwanted) { mirror_.leave_out(std::move(unwanted)); }
+  // See Wait::if_cut_short.
+  void if_cut_short(std::function<Duration()> limit) { if_cut_short_ = std::move(limit); }
   // Shortens the wait of a finish() that is under way.
   void wait_at_most(Duration more) { end_ = std::min(end_, BootClock::now() + more); }
 
@@ -67,16 +70,19 @@ class Collection {
   bool copying_ = false;
   bool store_answered_ = false;  // All through the last round.
   Instant end_;                  // Of the wait.
+  std::function<Duration()> if_cut_short_;
   Worker worker_;
   Subscription beat_;
 };
 
-// The store's fetchable runs, of which those have expired too that the collectors say so of.
-std::vector<KeptRun> runs_to_fetch(StoreClient& store, const ClusterDirectory& cluster,
-                                   Duration limit);
+struct Wait {
+  Duration limit{};
+  // Gives a shorter one. It is called once, if a tower's report shows that the run ended early.
+  std::function<Duration()> if_cut_short;
+};
 
 // Brings a run's directory up to date with the cluster.
-Copy fetch(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,
+Copy fetch(RunDirectory& run, const ClusterDirectory& cluster, const Wait& wait,
            const Progress& progress);
 
 // Syncs the directory and reads it back. If it has all that the cluster holds of the run, it tells

@@ -51,6 +51,15 @@ Layout taking_part(Layout layout, const RunSettings& settings) {
   return layout;
 }
 
+void remove_if_still_own(const RunDirectory& run, const Path& part) {
+  try {
+    run.refuse_if_gone();
+    std::error_code ignored;
+    remove_all(part, ignored);
+  } catch (const MachineFailure&) {  // It may be another run's by now.
+  }
+}
+
 class Rehearsal {
  public:
   // The nodes of a run on this machine have no supervisors.
@@ -407,6 +416,9 @@ class Rehearsal {
 Instant rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
                                  const RehearsalOptions& options) {
   const auto cluster = ClusterDirectory::create(run.path() / "cluster", layout);
+  // The directory is for sharing, and these keys are of no more use.
+  const Path keys = cluster.keys_of(kOperator).private_key.parent_path().parent_path();
+  const Subscription on_exit(nullptr, [&](void* /*nothing*/) { remove_if_still_own(run, keys); });
   Rehearsal rehearsal(run, cluster, options, /*supervised=*/false);
   RunLog log;
   {

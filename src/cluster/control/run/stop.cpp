@@ -1,6 +1,7 @@
 #include "cluster/control/run/stop.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "cluster/control/status/readiness.h"
 #include "cluster/control/supervisor/supervisor.h"
@@ -12,7 +13,7 @@ namespace {
 
 constexpr Duration kTimeToAnswer = kLinkTimeout / 2;
 
-// The towers plan it, so that it takes the place of the stopped run on their disks too.
+// It takes the place of the stopped run on the towers' disks too.
 RunSettings blank_run() {
   return {.id = random_id(),
           .scenario = {.name = "Off air",
@@ -42,6 +43,10 @@ class Stop {
     supervisors_.stop_faults();
     if (hears_both && on_air == nullptr) {
       await_supervisors();
+      // An earlier attempt may have left this undone.
+      await_towers(std::numeric_limits<std::uint64_t>::max(), [](const NodeState& tower) {
+        return tower.reachable && tower.status.highest_serial < tower.status.serial;
+      });
       return std::nullopt;
     }
     const std::uint64_t serial = store_blank_run();
@@ -81,8 +86,12 @@ class Stop {
       return is_awaited(tower) && tower.status.highest_serial < serial;
     };
     if (loop_.run_until([&] { return std::ranges::none_of(towers_, lags); }, patience_)) return;
-    throw MachineFailure(std::ranges::find_if(towers_, lags)->node.name() +
-                         " does not hear the store, and sends until its plans run out");
+    const NodeState& tower = *std::ranges::find_if(towers_, lags);
+    throw MachineFailure(
+        tower.node.name() +
+        (tower.status.stopped && !tower.status.is_deaf
+             ? " cannot take the run off its disk, and may send it again after a restart"
+             : " does not hear the store, and sends until its plans run out"));
   }
 
   void await_supervisors() {

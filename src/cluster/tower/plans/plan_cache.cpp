@@ -35,7 +35,7 @@ std::optional<PlanCache::Contents> PlanCache::load() {
 
 void PlanCache::keep(const RunSettings& settings, std::span<const Plan> plans,
                      std::uint32_t oldest) {
-  if (run_ != settings.id) begin_run(settings);
+  turn_to(settings);
   try {
     plans_->add(plans, oldest);
   } catch (const DamagedFile&) {
@@ -44,8 +44,14 @@ void PlanCache::keep(const RunSettings& settings, std::span<const Plan> plans,
   }
 }
 
+bool PlanCache::has_left_runs_before(const RunSettings& settings) const {
+  std::error_code unknown;
+  return run_ == settings.id || (!exists(plans_file_, unknown) && !unknown);
+}
+
 // The old plans go first, so that a crash cannot leave them beside the new settings.
-void PlanCache::begin_run(const RunSettings& settings) {
+void PlanCache::turn_to(const RunSettings& settings) {
+  if (run_ == settings.id) return;
   run_.reset();
   plans_.emplace(plans_file_);
   remove_database(plans_file_);

@@ -32,10 +32,12 @@ class PlanCache {
   // Adds the plans, and drops other runs and the segments before `oldest`. Returns after the sync,
   // or throws MachineFailure.
   void keep(const RunSettings& settings, std::span<const Plan> plans, std::uint32_t oldest);
+  // The same without any plans.
+  void turn_to(const RunSettings& settings);
+  // Also after a failure of that: nothing is left from which an earlier run could be aired.
+  bool has_left_runs_before(const RunSettings& settings) const;
 
  private:
-  void begin_run(const RunSettings& settings);
-
   Path settings_file_;
   Path plans_file_;
   // Whose settings and plans the two files are known to hold.

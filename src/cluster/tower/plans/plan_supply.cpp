@@ -113,7 +113,8 @@ void PlanSupply::advance() {
   std::erase_if(progress_.unsynced, [oldest](const Plan& plan) { return plan.segment < oldest; });
   progress_.settled.remove({0, oldest});
 
-  if (!syncing_ && now >= next_sync_ && !progress_.unsynced.empty()) sync(oldest);
+  const bool has_news = !progress_.is_on_disk || !progress_.unsynced.empty();
+  if (!syncing_ && now >= next_sync_ && has_news) sync(oldest);
   if (stage_ || now < next_commit_) return;
   if (now >= next_review_) review(oldest);
   const std::uint32_t first = run_.clock() ? progress_.pace.first_in_reach(schedule, time) : 0;
@@ -300,17 +301,23 @@ void PlanSupply::take(const Commit& commit) {
 void PlanSupply::sync(std::uint32_t oldest) {
   const auto plans = std::make_shared<const std::vector<Plan>>(progress_.unsynced);
   const auto trouble = std::make_shared<std::string>();
-  const auto job = [this, fixed = run_.fixed(), plans, oldest, trouble] {
+  const auto is_on_disk = std::make_shared<bool>();
+  const auto job = [this, fixed = run_.fixed(), plans, oldest, trouble, is_on_disk] {
     try {
-      cache_.keep(fixed->settings, *plans, oldest);
+      cache_.turn_to(fixed->settings);
+      if (!plans->empty()) cache_.keep(fixed->settings, *plans, oldest);
     } catch (const MachineFailure& error) {
       *trouble = error.what();
     }
+    *is_on_disk = cache_.has_left_runs_before(fixed->settings);
   };
   syncing_ = true;
-  disk_worker_.submit(job, [this, fixed = run_.fixed(), plans, trouble] {
+  disk_worker_.submit(job, [this, fixed = run_.fixed(), plans, trouble, is_on_disk] {
     syncing_ = false;
-    if (fixed == run_.fixed()) take(*plans, *trouble);
+    if (fixed == run_.fixed()) {
+      progress_.is_on_disk |= *is_on_disk;
+      take(*plans, *trouble);
+    }
     advance();
     gained_();
   });

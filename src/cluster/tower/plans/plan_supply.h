@@ -41,6 +41,9 @@ class PlanSupply {
   // Null if the segment must stay off air, at least for now.
   const Plan* find(std::uint32_t segment) const;
 
+  // No restart can bring back the run before this one.
+  bool is_on_disk() const { return progress_.is_on_disk; }
+
   // It has once been as far ahead as it should be.
   bool stocked() const { return progress_.stocked; }
   // Why a plan could not be made or kept. Empty if nothing is wrong.
@@ -65,6 +68,7 @@ class PlanSupply {
     std::uint32_t skipped_below = 0;
     std::optional<Stage> skipped_for;
     bool stocked = false;
+    bool is_on_disk = false;
     std::string plan_trouble;
     std::string disk_trouble;
   };
