@@ -28,12 +28,16 @@ So a feed that stays behind for another second, while the host hears the back en
 whole. The failure wears off as slowly as it came, since a trickling feed seems to catch up whenever a block ends. Denying every excuse during a failure was not built: a host
 that is paused from a slot's sending to the end of its block is absent, whatever its feed would have done.
 
+The case failed CI once more, at abbf2dba. Its batches show no new slot from 4.4 s to the end, and the host changed its parent five times in vain.
+So the full link's own silences, 0.7 s before the pause and over 1.3 s after it, covered the whole way of segment 7, which passed for `cut_off`.
+A silence therefore proves nothing while a feed that still trickled has failed, until the host has listened in vain for 6 s. Only a pause excuses such a way.
+
 ## Cost
 
 A host that takes over 2 s to catch up after a true pause or cut has `feed` misses in blocks that end later than that. Time away that meets a failed feed leaves
-the segments at its edges in doubt, and not absent.
+the segments at its edges in doubt, and not absent. A true cut of a link that was already too slow leaves up to its first 6 s in doubt.
 
 ## Test
 
 `tests/cases`, case J102. `Excuses.AFeedThatTricklesIsExcusedOnlyWhereTheHostWasAwayForTheWholeWay`.
-`ContactLogTest.NorOneThatHadFailedThoughItsFullLinkMakesSilencesAroundThePause` and the three after it.
+`ContactLogTest.NorOneThatHadFailedThoughItsFullLinkMakesSilencesAroundThePause` and the five after it.

@@ -112,7 +112,13 @@ void ContactLog::note_back_end(BackEnd& back_end, Instant before, Duration idle,
   }
   back_end.feed_trickled =
       failing_for > Duration::zero() && (back_end.feed_trickled || heard.bundle > before);
-  if (failing_for >= kLead / 2) back_end.feed_failed.add(between(before, noted_at_));
+  if (failing_for >= kLead / 2) {
+    back_end.feed_failed.add(between(before, noted_at_));
+    if (back_end.feed_trickled) back_end.link_full.add(between(before, noted_at_));
+  }
+  if (length_of(between(heard_before, noted_at_).without(pauses_)) >= kFailureIsStale) {
+    back_end.link_full.remove({number_of(heard_before), number_of(noted_at_)});
+  }
 
   if (heard.bundle > before) back_end.is_mending = false;
   if (is_silent && back_end.silences.is_cut) {
@@ -209,6 +215,7 @@ Duration ContactLog::time_without_a_guide() const {
 bool ContactLog::is_excuse(const RangeSet& away, const BackEnd& back_end,
                            const RangeSet& longest_way, const RangeSet& shortest_way,
                            Duration lead) const {
+  if (!back_end.link_full.shared_with(longest_way).without(pauses_).empty()) return false;
   if (!back_end.feed_failed.shared_with(longest_way).empty()) {
     return longest_way.without(away).empty();
   }
@@ -319,6 +326,7 @@ void ContactLog::forget_before(Instant instant) {
     needed_from = std::min(needed_from, back_end.silences.since);
     back_end.silences.cuts.remove(past);
     back_end.feed_failed.remove(past);
+    back_end.link_full.remove(past);
     back_end.mending.remove(past);
   }
   pauses_.remove({0, number_of(needed_from)});

@@ -85,7 +85,7 @@ class ContactLog {
   // idle. It is an excuse if it adds up to more than the lead absorbs, and lay on the way of every
   // such slot. Nor may the feed have been dry for half the lead apart from it. An excuse that needs
   // brief silences names no collector, so nothing can prove it. Where the feed had failed by
-  // itself, time away must cover the whole way.
+  // itself, time away must cover the whole way, and on a full link a pause must.
   //
   // Less than that, a stall, or a silence in which the host was busy, leaves it partly away, unless
   // the feed was dry for longer than the lead absorbs. A batch with no excuse names the most
@@ -120,6 +120,8 @@ class ContactLog {
     Duration feed_failing_for{};
     RangeSet feed_failed;
     bool feed_trickled = false;  // A bundle came while it was failing.
+    // When it had failed so, apart from silences too long for a full link to have made them.
+    RangeSet link_full;
     // From each cut that struck a working feed, until the next bundle.
     bool is_mending = false;
     RangeSet mending;

@@ -161,6 +161,29 @@ TEST_F(ContactLogTest, NorOneThatHadFailedThoughItsFullLinkMakesSilencesAroundTh
   }
 }
 
+TEST_F(ContactLogTest, NotEvenIfThoseSilencesCoverTheRestOfTheWay) {
+  log.note_feed_behind(true);
+  pass(2400ms, Hears::kBundles);
+  pass(700ms, Hears::kRelays);
+  pause(1600ms);
+  pass(2500ms, Hears::kNobody);
+  for (const std::uint32_t segment : {5, 6}) {
+    EXPECT_EQ(lacking(segment).excuse, Excuse::kNone);
+    EXPECT_EQ(lacking(segment).silent_collectors, 0);
+    EXPECT_TRUE(lacking(segment).partly_away);
+  }
+}
+
+TEST_F(ContactLogTest, ButAFullLinkTakesNothingFromAPauseThatCoversTheWayOrFromALongCut) {
+  log.note_feed_behind(true);
+  pass(2900ms, Hears::kBundles);
+  pause(3200ms);
+  pass(2s, Hears::kBundles);
+  EXPECT_EQ(lacking(5).excuse, Excuse::kPause);
+  pass(7s, Hears::kNobody);
+  EXPECT_EQ(lacking(13).excuse, Excuse::kCut);
+}
+
 TEST_F(ContactLogTest, NorOneThatSeemedToCatchUpForAMomentAsABlockEnded) {
   log.note_feed_behind(true);
   pass(3s, Hears::kBundles);
