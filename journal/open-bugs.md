@@ -11,8 +11,8 @@ each first. Where a fix left something over, the end of its file says what.
 
 - [KA2](bugs/KA2-host-behind-silent-relays.md): A host that is still fed can count as `gone`
 - [KA3](bugs/KA3-one-collector-stalls.md): A failed feed passes for a cut while the only collector in reach stalls
-- Left over from [B123](bugs/B123-frozen-operator-confirms.md), [J204](bugs/J204-fifty-milliseconds-late.md), [B320](bugs/B320-separate-freezes.md),
-  [O60](bugs/O60-two-machine-back-end.md), [J209](bugs/J209-crash-dated-early.md), [S461](bugs/S461-crashed-supervisor-is-gone.md)
+- Left over from [B320](bugs/B320-separate-freezes.md),
+  [J209](bugs/J209-crash-dated-early.md), [S461](bugs/S461-crashed-supervisor-is-gone.md)
 
 ## A plan that is too small
 

@@ -63,8 +63,6 @@ runs each. The load on the towers of a large cluster was not measured.
 `tests/cases`, case B123. The `HeldReadingsTest`s, `TimelinessTest.ASuccessorIsNotContentWithAReadingFromBeforeItStarted` and
 `FeedLinkTest.OnlyTheOperatorSendsAReadingApartAndOnlyForAQuestionOfThisRun`.
 
-## Still open, with no case
+## Left over
 
-- As of c1d3c1c7, by reading, and not reproduced: A tower that freezes with the operator and the hosts still confirms late decodes. The other tower
-  passes for a fast clock.
-- Fix (not tried): If the towers disagree by a jump, let the store members vote. With no majority, doubt the decodes that it would make late.
+A tower could freeze along with the operator and the hosts: [V130](V130-tower-frozen-with-the-operator.md).

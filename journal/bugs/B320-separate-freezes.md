@@ -27,8 +27,14 @@ A host that hears the thawed tower before any sound peer still takes back too mu
 
 `tests/cases`, case B320. `Leaps.ATowersLapseTakesBackNothingThatASoundPeerConfirmed`.
 
+## A peer that has restarted
+
+Such a peer has forgotten its lapse, and vouched for what its earlier process had agreed to. Each answer now says since when its process has kept
+the time, and it vouches for nothing before that. The cost: after a sound peer's restart, a host can take back more than it had to.
+The test is `Leaps.ButAPeerThatHasRestartedSinceMayHaveForgottenItsLapse`.
+
 ## Still open, with no case
 
-- As of c1d3c1c7, by reading, and not reproduced: A peer that was behind and has restarted vouches wrongly for a host's clock. A relay that freezes
-  just after its child, for as long, passes on a reading that looks too young. The reverse error can make a sound run `broken`.
-- Fix (not tried): A process vouches only for times after its own start. Tie a reading to a question that the host asked after the decode.
+- By reading, and not reproduced: a relay that freezes just after its child, for as long, passes on a reading that looks too young.
+- Fix (not built): Tie a reading to a question that the host asked after the decode. Dated by the host's previous question, it is sound but a second
+  too loose, so the relay would have to ask its parent and answer afterwards.

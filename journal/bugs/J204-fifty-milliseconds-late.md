@@ -33,8 +33,6 @@ Up to 5 ms of each deadline. An overloaded host needs a mark whenever its readin
 
 `tests/cases`, case J204. `TimelinessTest.NoFreezeAndNoDelayOfAnAnswerConfirmsALateDecode` now allows nothing.
 
-## Still open, with no case
+## Left over
 
-- As of c1d3c1c7, by reading, and not reproduced: A freeze of under 50 ms is not seen, and a tower follows an operator that slips by that much. Since
-  0.6.0 the whole margin can be 50 ms.
-- Fix (not tried): Scale the threshold to the margin and the round trip, and add up repeated slips.
+The towers follow an operator that slips: [V131](V131-operator-slips.md).

@@ -33,10 +33,13 @@ reached where they should be absent. A clock that does not freeze with the machi
 Doubt is no way out. B is any run in which a host's uplink slows by more than its decodes have to spare, and the manual promises that such a delay changes no outcome.
 Nor is the wall clock: it stops with the rest in A, and nothing says that anybody will set it.
 
+Where a hypervisor or NTP does set it, that is evidence, and the host uses it. From a step forwards on, so much of the round trip's growth is no
+longer put down to the uplink. A step that exceeds the growth hides no freeze, and is forgotten.
+
 ## Cost
 
-None.
+A wall clock that is set forwards while the uplink is slow by at least as much can leave decodes `in_doubt`.
 
 ## Test
 
-`tests/cases`, case J211, which is expected to fail.
+`tests/cases`, case J211, which is expected to fail. The step is in `ClockEstimate.SlowQuestionsLoosenNoReadingForLongAndSlowAnswersHideNoFreeze`.

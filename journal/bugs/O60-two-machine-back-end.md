@@ -32,8 +32,9 @@ A machine that is cut off looks like a dead one. So a fetch that lacks the other
 
 `tests/cases`, cases O60 and B228.
 
-## Still open, with no case
+## Why an early `kept` stays
 
-- As of c1d3c1c7, by reading, and not reproduced: A fetch that lacks one tower's records believes the other. A later fetch can turn those layers into
-  doubt, so an early `kept` is not final.
-- Fix (not tried): Say in the verdict that it rests on one tower, or hold it `incomplete` until that tower is written off.
+Take two histories. In this bug's, the second machine dies. In the other it is cut off, and the first freezes with the hosts. Until the
+second is heard again, every node within a fetch's reach holds the same bytes in both, so a fetch gives both one verdict. `incomplete` would
+bring this bug back, for one ordinary fault. `kept` hides no miss in the other: its phones had their whole time to decode, and stood still
+with the only tower that they could hear.

@@ -25,6 +25,14 @@ Instant BootClock::now() {
 
 void set_clock_source(Instant (*source)()) { clock_source = source; }
 
+Duration wall_clock_lead() {
+  while (true) {
+    const Duration before = read_clock(CLOCK_BOOTTIME);
+    const Duration wall = read_clock(CLOCK_REALTIME);
+    if (read_clock(CLOCK_BOOTTIME) - before < std::chrono::milliseconds(1)) return wall - before;
+  }
+}
+
 Duration process_cpu_time() { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
 
 }  // namespace layercast::inline os

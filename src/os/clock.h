@@ -19,6 +19,10 @@ struct BootClock {
 
 using Instant = BootClock::time_point;
 
+// How far the wall clock is ahead of the boot clock, to within a millisecond. It changes only when
+// somebody sets the wall clock, as hypervisors and NTP do after a machine has stood still.
+Duration wall_clock_lead();
+
 // The CPU time that all threads of this process have used.
 Duration process_cpu_time();
 

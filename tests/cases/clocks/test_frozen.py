@@ -58,6 +58,35 @@ def test_a_freeze_shows_although_the_towers_answer_late():
     )
 
 
+@fault_case("V130")
+def test_a_freeze_shows_although_the_operator_and_a_tower_share_it():
+    """One machine holds the hosts, the operator and a tower, and freezes with its clock for 3 s
+    just before the last segment. The other tower and the store keep the time, but the members'
+    answers are 0.9 s late.
+
+    With --control, nothing freezes.
+    """
+    scenario = "segments = 25\nsegment_ms = 200\ndeadline_ms = 100\nspread_ms = 0\n"
+    others = "tower-2", "store"
+    clock = OwnClock()
+    cluster = bare_cluster(2, prefix=lambda name: clock.prefix if name.startswith(others) else ())
+    options = ["--cluster", cluster.path, "--receivers-per-host", 1, "--wait", 5]
+    run = Run("run", scenario + STAND, *options).on_air()
+    run.at(4.7)
+    members = "store-1", "store-2", "store-3"
+    cluster.signal(signal.SIGSTOP, *members)
+    clock.put_forward(0 if CONTROL else 3)
+    time.sleep(0.9)
+    cluster.signal(signal.SIGCONT, *members)
+    verdict, counts = run.result(), run.counts()
+    need(
+        any(counts[segment, "none"] for segment in range(15)),
+        "nothing was on time before the freeze",
+    )
+    on_time = counts[24, "none"]
+    conclude(bool(on_time) == CONTROL, f"{verdict['verdict']}: {on_time} of segment 24 are on time")
+
+
 @fault_case("B124")
 def test_a_freeze_shows_although_the_operator_shares_it():
     """One machine holds the hosts and the operator, and freezes with its clock for 1.15 s in
@@ -503,6 +532,26 @@ def test_a_freeze_of_45_ms_shows():
         not late,
         f"{verdict['verdict']}: {late} outcomes of {len(inside)} late segments are on time",
     )
+
+
+@fault_case("V131")
+def test_a_freeze_of_45_ms_shows_although_the_operator_shares_it():
+    """As J204, but the operator freezes too, and everybody answers. A segment has 30 ms from its
+    start to its deadline, so the freeze leaves one of them no time.
+    """
+    scenario = (
+        "segments = 150\nsegment_ms = 20\ndeadline_ms = 10\nspread_ms = 0\nplan_ahead = 250\n"
+    )
+    clock = OwnClock()
+    cluster = bare_cluster(1, prefix=lambda name: () if "host" in name else clock.prefix)
+    options = ["--cluster", cluster.path, "--receivers-per-host=1", "--phones=4", "--force"]
+    run = Run("run", scenario + STAND, *options).on_air()
+    run.at(1.5)
+    clock.put_forward(0.045)
+    frozen_in = round((time.monotonic() - run.zero) / 0.02)
+    verdict, counts = run.result(), run.counts()
+    late = [n for n in range(frozen_in - 5, frozen_in + 5) if not counts[n, "none"]]
+    conclude(late, f"{verdict['verdict']}; not on time: segments {late}")
 
 
 @fault_case("J210")

@@ -57,9 +57,11 @@ bool ClockEstimate::learn(const TimeAnswer& answer, Instant now, const TimeSourc
   if (source.rank == TimeRank::kHearsay) return agrees;
 
   const bool rests_on_hearsay = votes_.empty();
-  Vote& vote = votes_[source.name];
+  Vote& vote = votes_.try_emplace(source.name, Vote{.wall_lead = wall_lead_}).first->second;
   vote.clock = told;
   vote.quickest = std::min(vote.quickest, round_trip);
+  const Duration growth = round_trip - vote.quickest;
+  const Duration freeze = suspected_freeze(vote, growth);
   const Instant asked_before = std::exchange(vote.asked, answer.asked);
   vote.way_back = std::min(vote.way_back, round_trip);
   // An answer that was held up on its way back agrees with a clock that has stood still.
@@ -87,13 +89,22 @@ bool ClockEstimate::learn(const TimeAnswer& answer, Instant now, const TimeSourc
   vote.tighter_reading.reset();
   if (!vote.reading) return agrees;
   vote.reading->at_most -= vote.quickest - vote.way_back;
-  const Duration delay = round_trip - vote.quickest - std::max(lateness - vote.way_back, {});
+  const Duration delay = growth - freeze - std::max(lateness - vote.way_back, {});
   if (is_steady && delay > Duration::zero()) {
     // Children get the newest reading, which a long delay would make useless.
     (delay > kMostSlip ? vote.reading : vote.tighter_reading) =
         with_slow_question(*vote.reading, delay, asked_before);
   }
   return agrees;
+}
+
+// A wall clock that is set forwards may be making up for a freeze. But one that is longer than the
+// round trip's growth would have shown in the answer.
+Duration ClockEstimate::suspected_freeze(Vote& vote, Duration growth) const {
+  const Duration step = wall_lead_ - vote.wall_lead;
+  if (step >= Duration::zero() && step <= growth + kMostSlip) return step;
+  vote.wall_lead = wall_lead_;
+  return {};
 }
 
 void ClockEstimate::replace_clock(const RunClock& told, Instant now) {

@@ -45,6 +45,9 @@ class ClockEstimate {
   // split, so that their readings stay as tight when it is gone.
   void take_operators(const ClockReading& reading);
 
+  // Before each answer: see wall_clock_lead().
+  void note_wall_lead(Duration lead) { wall_lead_ = lead; }
+
   const LeapRecord& leaps() const { return leaps_; }
 
   // When a peer last began to disagree. The others' word is needed then.
@@ -73,6 +76,7 @@ class ClockEstimate {
     Duration quickest = Duration::max();  // Of its round trips.
     Duration way_back = Duration::max();  // Of that, the answer took no more.
     bool came_promptly = false;           // It agreed, and was no later than distance explains.
+    Duration wall_lead{};                 // With the steps that are known to hide no freeze.
     bool is_constant = false;
     TimeRank rank = TimeRank::kHearsay;
     std::optional<Instant> overruled_since;
@@ -84,6 +88,7 @@ class ClockEstimate {
     int peers = 0;
   };
 
+  Duration suspected_freeze(Vote& vote, Duration growth) const;
   void replace_clock(const RunClock& told, Instant now);
   Support support_for(const RunClock& clock, Instant now) const;
   bool outvotes_those_ahead(const Vote& vote, Instant now) const;
@@ -93,6 +98,7 @@ class ClockEstimate {
   std::map<std::string, Vote> votes_;  // By peer.
   LeapRecord leaps_;
   Instant disputed_at_;
+  Duration wall_lead_{};
   // The last question to which the operator or a tower agreed promptly. At first, before any run.
   Instant in_company_at_{-std::chrono::years(1)};
   Instant held_over_at_ = Instant::max();

@@ -8,7 +8,7 @@ void LeapRecord::note_agreement(const std::string& peer, const TimeAnswer& answe
                                 const RunClock& clock, bool came_promptly) {
   Agreements& agreements = peers_[peer];
   agreements.last = answer.at_least;
-  agreements.is_sound = !answer.lapse;
+  agreements.is_sound = !answer.lapse && answer.kept_since <= agreements.last_prompt_before_leap;
   if (came_promptly) agreements.last_prompt = answer.at_least;
   agreements.asked = clock.at_least(answer.asked);
   agreements.most_lag = answer.at_most - agreements.asked;

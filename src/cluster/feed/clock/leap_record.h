@@ -46,7 +46,8 @@ class LeapRecord {
     std::optional<Duration> last_prompt;
     std::optional<Duration> last_before_leap;
     std::optional<Duration> last_prompt_before_leap;
-    // It agrees with the clock that leapt, and has never leapt itself.
+    // It agrees with the clock that leapt, has never leapt itself, and has not restarted since it
+    // agreed with the stale one.
     bool is_sound = false;
     // When the last one's question left, and how far behind the clock was then at most.
     Duration asked{};

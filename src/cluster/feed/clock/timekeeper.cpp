@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "cluster/feed/protocol/message.h"
+#include "cluster/feed/timing.h"
 #include "core/base/error.h"
 
 namespace layercast::inline feed {
@@ -48,7 +49,10 @@ void Timekeeper::receive(std::size_t node, std::string_view bytes) {
       ask_towers_soon();
     } else if (const auto* answer = std::get_if<TimeAnswer>(&message.body);
                answer && message.run == run_ && towers_.contains(node)) {
-      give(readings_.hear(answer->asked - *start_, answer->at_least));
+      give(readings_.hear(node, answer->asked - *start_, answer->at_least, time));
+      reminder_ = readings_.awaits_a_second_tower()
+                      ? loop_.after(kBeat, [this] { ask_towers_soon(); })
+                      : Subscription();
     }
   } catch (const BadInput&) {
     nodes_[node]->drop();

@@ -42,6 +42,7 @@ class Timekeeper {
   std::vector<std::unique_ptr<Link>> nodes_;
   bool will_ask_ = false;
   Subscription next_question_;
+  Subscription reminder_;
 };
 
 }  // namespace layercast::inline feed

@@ -87,6 +87,7 @@ void KnownRun::begin(RunSettings settings, std::string signed_text) {
 void KnownRun::learn(const TimeAnswer& answer, Instant now, TimeSource source) {
   source.is_constant = !is_host_;
   const bool first = !clock();
+  estimate_.note_wall_lead(wall_clock_lead());
   if (!estimate_.learn(answer, now, source)) contradictions_.Increment();
   // Early answers are loose, so the latest counts. A tower that has restarted knows fewer runs.
   for (const auto& [run, ahead] : answer.earlier) {
@@ -94,6 +95,7 @@ void KnownRun::learn(const TimeAnswer& answer, Instant now, TimeSource source) {
   }
   doubt_.Set(to_seconds(clock()->doubt(now)));
   if (!first) return;
+  kept_since_ = clock()->at_least(now);
   spdlog::info("the run time is {:.3f} s", to_seconds(clock()->at_most(now)));
   handlers_.time_learnt();
 }
@@ -119,6 +121,7 @@ TimeAnswer KnownRun::answer(const TimeQuestion& question, Instant now) const {
         all, {}, [](const ClockReading& one) { return std::pair(one.at, -one.at_most); });
   }
   answer.lapse = leaps().lapse();
+  answer.kept_since = kept_since_;
   if (!is_tower_) answer.earlier = earlier_;
   for (const auto& [run, start] : past_starts_) answer.earlier[run] = now - start - answer.at_least;
   if (answer.reading) answer.reading->at = question.asked - (now - answer.reading->at);

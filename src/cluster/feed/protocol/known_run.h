@@ -113,6 +113,7 @@ class KnownRun {
   Gauge& doubt_;
   std::shared_ptr<const FixedRun> fixed_;
   ClockEstimate estimate_;
+  Duration kept_since_{};
   Instant time_source_at_;
   RunId unstarted_ = 0;
   std::optional<Instant> doubted_since_;

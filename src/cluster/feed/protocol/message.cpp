@@ -68,6 +68,7 @@ struct Writer {
       body.mutable_lapse()->set_from_ns(answer.lapse->from.count());
       body.mutable_lapse()->set_to_ns(answer.lapse->to.count());
     }
+    if (answer.kept_since) body.set_kept_since_ns(answer.kept_since->count());
     if (!answer.reading) return;
     body.mutable_reading()->set_age_ns((answer.asked - answer.reading->at).count());
     body.mutable_reading()->set_at_most_ns(answer.reading->at_most.count());
@@ -113,6 +114,7 @@ TimeAnswer read(const wire::FeedTimeAnswer& body) {
   if (body.has_lapse()) {
     answer.lapse = {read_time(body.lapse().from_ns()), read_time(body.lapse().to_ns())};
   }
+  if (body.has_kept_since_ns()) answer.kept_since = read_time(body.kept_since_ns());
   if (body.has_reading()) {
     require(body.reading().age_ns() >= 0, "has a reading from the future");
     answer.reading = {

@@ -71,6 +71,8 @@ struct TimeAnswer {
   std::optional<ClockReading> reading;
   EarlierRuns earlier;
   std::optional<Lapse> lapse;
+  // The run time at which this process learnt it. It knows of no lapse before that.
+  std::optional<Duration> kept_since;
 };
 
 struct Heartbeat {

@@ -182,10 +182,12 @@ TEST(ClockEstimate, ASlowWayToTheOperatorDoesNotLoosenItsReading) {
 
 TEST(ClockEstimate, SlowQuestionsLoosenNoReadingForLongAndSlowAnswersHideNoFreeze) {
   // How late the last reading makes this clock look.
-  const auto lag = [](Duration out, Duration back, Duration freeze, int answers) {
+  const auto lag = [](Duration out, Duration back, Duration freeze, int answers,
+                      Duration wall_step = {}) {
     ClockEstimate estimate;
     const TimeSource tower{"tower-1", TimeRank::kTower};
     estimate.learn(exact_answer(Instant(), 0s), Instant(), tower);
+    estimate.note_wall_lead(wall_step);
     Instant now;
     for (int turn = 1; turn <= answers; ++turn) {
       const Instant asked(turn * 2s);
@@ -201,6 +203,9 @@ TEST(ClockEstimate, SlowQuestionsLoosenNoReadingForLongAndSlowAnswersHideNoFreez
   EXPECT_GE(lag(0s, 700ms, 300ms, 3), 300ms);
   EXPECT_GE(lag(700ms, 700ms, 300ms, 3), 300ms);
   EXPECT_GE(lag(0s, 700ms, 700ms, 1), 700ms);
+  EXPECT_GE(lag(0s, 700ms, 700ms, 3, 700ms), 700ms) << "the wall clock shows this freeze";
+  EXPECT_LE(lag(700ms, 0s, 0s, 3, 1h), kMostSlip);
+  EXPECT_LE(lag(700ms, 0s, 0s, 3, -700ms), kMostSlip);
 }
 
 TEST(ClockEstimate, AnswersThatWereHeldUpDoNotVouchForATowersOwnClock) {

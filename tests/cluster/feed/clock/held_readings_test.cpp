@@ -16,8 +16,8 @@ class HeldReadingsTest : public testing::Test {
 
   void ask(Duration now) { readings.hold({kHost, {Instant(), now}}); }
   // Returns the bounds of the readings that it lets go.
-  Times hear(Duration asked, Duration lead = {}) {
-    const std::vector<HeldReadings::Held> given = readings.hear(asked, asked + lead);
+  Times hear(Duration asked, Duration lead = {}, std::size_t tower = 0) {
+    const std::vector<HeldReadings::Held> given = readings.hear(tower, asked, asked + lead, asked);
     Times times(given.size());
     std::ranges::transform(given, times.begin(),
                            [](const auto& held) { return held.reading.at_most; });
@@ -45,6 +45,27 @@ TEST_F(HeldReadingsTest, AReadingDoesNotOutliveItsLink) {
   ask(1s);
   readings.forget(kHost);
   EXPECT_EQ(hear(1s), Times{});
+}
+
+TEST_F(HeldReadingsTest, ASecondTowerIsHeardUntilItIsLost) {
+  hear(0s, {}, 1);
+  ask(1s);
+  EXPECT_EQ(hear(1s), Times{});
+  EXPECT_TRUE(readings.awaits_a_second_tower());
+  EXPECT_EQ(hear(1s, {}, 1), Times{1s});
+  ask(2s);
+  EXPECT_EQ(hear(2s), Times{});
+  EXPECT_EQ(hear(2400ms), Times{2s});
+  ask(3s);
+  EXPECT_EQ(hear(3s), Times{3s});
+}
+
+TEST_F(HeldReadingsTest, ATowerThatIsAheadHoldsReadingsUntilTheMembersHaveVoted) {
+  ask(1s);
+  EXPECT_EQ(hear(1s, 3s, 1), Times{});
+  EXPECT_EQ(hear(1s), Times{});
+  EXPECT_EQ(hear(2s), Times{});
+  EXPECT_EQ(hear(2400ms), Times{1s});
 }
 
 }  // namespace

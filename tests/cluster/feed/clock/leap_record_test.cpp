@@ -105,5 +105,16 @@ TEST_F(Leaps, ATowersLapseTakesBackNothingThatASoundPeerConfirmed) {
   EXPECT_FALSE(host.behind());
 }
 
+TEST_F(Leaps, ButAPeerThatHasRestartedSinceMayHaveForgottenItsLapse) {
+  host.hear({tower_1, tower_2}, 2s);
+  host.hear({tower_2}, 11s);
+  host.estimate.learn(
+      {.asked = Instant(12s), .at_least = 15s, .at_most = 15s, .kept_since = 14500ms}, Instant(12s),
+      tower_2);
+  host.hear({tower_1}, 13s, kFreeze, Lapse{1s, 15500ms});
+  EXPECT_EQ(host.lapse(), (Lapse{1s, 15s}));
+  EXPECT_TRUE(host.behind());
+}
+
 }  // namespace
 }  // namespace layercast
