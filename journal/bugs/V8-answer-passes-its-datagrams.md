@@ -24,7 +24,7 @@ A link hands on the datagrams that have arrived before it hands on a message. We
 | 46e021f2, logging each fetch | 5 | 3.5 MB |
 | With the fix | 2 | 0.27 MB |
 
-We did not trace those two. A restarted host also fetches the block on air first, although it does not answer for that one, which takes about half of its time to spare.
+[V100](V100-restarted-host-fetches-the-wrong-block.md) follows up those two.
 
 ## Cost
 

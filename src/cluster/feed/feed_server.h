@@ -42,6 +42,8 @@ class FeedServer {
 
   // The hosts that have had a link at any time since the last call.
   RangeSet take_children();
+  // As of the last beat.
+  bool has_readers() const { return streams_.Value() > 0; }
 
   // Children hear of a change at once.
   void set_supply(Supply supply, bool detour = false);

@@ -92,6 +92,7 @@ class HostFeed::Relay {
     uplink_.begin_run();
     furthest_when_heard_ = 0;
     progress_ = {};
+    first_played_.reset();
     told_.clear();
     if (must_move()) moved_at_ = awake();
     beat_after({});
@@ -153,11 +154,13 @@ class HostFeed::Relay {
     if (!run_.clock()) return {};
     const FeedSchedule& schedule = run_.fixed()->schedule;
     const RangeSet wanted({run_.oldest_useful(now), schedule.end()});
-    return {.missing = wanted.without(server_.window().held()),
-            .long_due = schedule.next_to_send(run_.clock()->at_least(now) - kSilence),
-            .portion = schedule.slots_in(kFetchBytes),
-            .slots_per_second =
-                schedule.timeline().slots() / to_seconds(schedule.timeline().frame_length())};
+    return {
+        .missing = wanted.without(server_.window().held()),
+        .long_due = schedule.next_to_send(run_.clock()->at_least(now) - kSilence),
+        .portion = schedule.slots_in(kFetchBytes),
+        .slots_per_second =
+            schedule.timeline().slots() / to_seconds(schedule.timeline().frame_length()),
+        .awaited = server_.has_readers() ? 0 : schedule.first_slot_of(first_played_.value_or(0))};
   }
 
   void relink() {
@@ -205,6 +208,8 @@ class HostFeed::Relay {
   }
 
   void steer() {
+    if (!first_played_ && run_.clock() && handlers_.first_played)
+      first_played_ = handlers_.first_played(run_.fixed()->settings.scenario, *run_.clock());
     const std::optional<NodeId> before = uplink_.source();
     const Needs wanted = needs(BootClock::now());
     for (Order& order : uplink_.steer(wanted, awake())) {
@@ -275,6 +280,7 @@ class HostFeed::Relay {
   SlotNumber furthest_when_heard_ = 0;
   Instant time_asked_at_;
   HostProgress progress_;
+  std::optional<std::uint32_t> first_played_;
   std::map<NodeId, HostProgress> told_;
   std::map<RunId, std::uint32_t> remembered_progress_;
   Subscription timer_;

@@ -25,6 +25,8 @@ struct FeedHandlers {
   std::function<void(RunId run, std::uint32_t host, Range segments, std::uint64_t id,
                      bool has_ended)>
       child_unsaved;
+  // A host that learns the time now plays no earlier segment. It may be empty.
+  std::function<std::uint32_t(const Scenario& scenario, const RunClock& clock)> first_played;
 };
 
 class HostFeed {

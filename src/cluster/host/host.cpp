@@ -62,7 +62,8 @@ class Host final : public Role {
                             [this](Bundle bundle) {
                               if (run_) run_->bundle_arrived(std::move(bundle));
                             },
-                        .child_unsaved = std::bind_front(&Reporter::mark_unsaved, &reporter_)}),
+                        .child_unsaved = std::bind_front(&Reporter::mark_unsaved, &reporter_),
+                        .first_played = std::bind_front(&Host::first_played, this)}),
         looks_(context.loop.every(kLookPeriod, [this] { look(); })) {
     if (start.pause) watch_.note_pause(start.pause->from, start.pause->to);
   }
@@ -141,6 +142,12 @@ class Host final : public Role {
       retry_ =
           context_.loop.after(kSetUpRetry, [this, settings] { set_up(RunSettings(settings)); });
     }
+  }
+
+  std::uint32_t first_played(const Scenario& scenario, const RunClock& clock) {
+    const Instant now = BootClock::now();
+    const Duration started = clock.at_least(now) - (now - watch_.log().started());
+    return first_answered(scenario, FeedSchedule(scenario), started, clock.at_least(now));
   }
 
   std::uint32_t hosts_here(const RunSettings& settings) const {

@@ -121,7 +121,9 @@ RangeSet SourceSelector::holes(std::span<const Candidate> candidates, const Need
       missing = missing.without(session.fetching);
     }
   }
-  return missing.shared_with(RangeSet({0, passed}));
+  const RangeSet all = missing.shared_with(RangeSet({0, passed}));
+  const RangeSet awaited = all.without(RangeSet({0, needs.awaited}));
+  return awaited.empty() ? all : awaited;
 }
 
 }  // namespace layercast::inline feed

@@ -25,6 +25,8 @@ struct Needs {
   std::uint64_t portion = 1;
   // Of the stream.
   double slots_per_second = 0;
+  // Nobody is known to wait for the slots below this one, so they are fetched last.
+  SlotNumber awaited = 0;
 };
 
 struct Order {

@@ -74,7 +74,8 @@ class UplinkStory : public testing::Test {
       }
       uplink.review(now);
       const Needs needs{RangeSet({0, 100'000}).without(held),
-                        aired - std::min<SlotNumber>(aired, kSilence / kBeat), kPortion};
+                        aired - std::min<SlotNumber>(aired, kSilence / kBeat), kPortion, 0,
+                        awaited};
       for (const Order& order : uplink.steer(needs, now)) {
         parents[order.to].request = order.request;
       }
@@ -103,6 +104,7 @@ class UplinkStory : public testing::Test {
   const std::vector<NodeId> regulars = regular_candidates(100, kHosts);
   std::map<NodeId, Parent> parents;
   SlotNumber aired = 0;
+  SlotNumber awaited = 0;
   RangeSet held;
 };
 
@@ -166,6 +168,18 @@ TEST_F(UplinkStory, FetchesAHoleFromWhoeverHoldsIt) {
   pass(kSilence + kBeat);
   EXPECT_TRUE(missing().empty());
   EXPECT_EQ(uplink.source(), regulars[0]);
+}
+
+TEST_F(UplinkStory, FetchesLastWhatNobodyWaitsFor) {
+  awaited = aired + 3;
+  for (auto& entry : parents) entry.second.speaks = false;
+  pass(1200ms);
+  for (const NodeId id : regulars)
+    parents[id] = {.held = RangeSet({0, aired}), .request = parents[id].request};
+  pass(kBeat);
+  EXPECT_EQ(parents[regulars[0]].request.fetch, RangeSet({awaited, awaited + kPortion}));
+  pass(1s);
+  EXPECT_TRUE(missing().empty());
 }
 
 TEST_F(UplinkStory, AfterACutAsksEveryCandidateForAPortionAtOnceOldestFirst) {
