@@ -25,7 +25,14 @@ Containers have one boot id and several names. So do machines that were cloned f
 
 ## What it does not see
 
-- Hosts whose sets of CPUs overlap but differ take no turns. Each is dealt only the cores that it got.
+- Hosts whose sets of CPUs overlap but differ take no turns. Each is dealt only the cores that it got. With `--fit` and a margin of 50 ms,
+  neither three nor eleven such hosts on four vCPUs missed anything, and no cohort took over 13 ms.
 - Beside a run on air nothing spins, so a container that was never timed counts as a machine. A tower's timing then includes its work for that run.
 - Containers on several clones are told apart by their number, and not by their place.
-- The disk that collectors need is not counted, here or in a local run.
+
+## Twenty runs at the limit
+
+Twenty generated scenarios ran for 6 to 8 s each on four vCPUs of a busy machine, with [lanes](lanes.md), and half of them on a cluster. They had segments of 250 ms to 2 s,
+margins of 50 to 250 ms, one to six hosts and up to 150 receivers on each. Each crowd was within about a tenth of the largest that `run` accepted: 46,000 to 714,000 phones.
+
+Nineteen missed nothing. One missed 18,682 of 398,400 outcomes in its first segment, which is [KA10](bugs/KA10-accepted-crowds-miss.md). All were `kept`.

@@ -24,9 +24,7 @@ each first. Where a fix left something over, the end of its file says what.
 ## Misses that no fault explains
 
 - [KA9](bugs/KA9-whole-match-failed-isolation.md): In a whole match, hosts that nothing struck missed outcomes
-- [KA10](bugs/KA10-accepted-crowds-miss.md): With no fault, accepted crowds can miss deadlines
-- Left over from [KA8](bugs/KA8-cut-heals-link-by-link.md), [S550](bugs/S550-timed-while-the-neighbour-idles.md),
-  [S322](bugs/S322-a-lone-phone-is-slower.md), [P8](bugs/P8-slow-host-resumption.md)
+- Left over from [KA8](bugs/KA8-cut-heals-link-by-link.md)
 
 ## A false figure, or a plan that is too large
 
@@ -45,10 +43,9 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Hangs and lost air time
 
-- [KA18](bugs/KA18-lossy-tcp-starves-the-feed.md): With UDP blocked, a small loss starves the feed
 - [KA20](bugs/KA20-failure-after-the-trial.md): A failure between a run's trial and its air time costs two runs
 - [KA21](bugs/KA21-planning-looks-hung.md): Planning can take many minutes
-- Left over from [KA19](bugs/KA19-cluster-checks-no-memory.md), [P6](bugs/P6-time-lost.md),
+- Left over from [P6](bugs/P6-time-lost.md),
   [P10](bugs/P10-one-plan-at-a-time.md), [S552](bugs/S552-status-gives-up-on-a-large-cluster.md)
 
 ## Security

@@ -1,12 +1,27 @@
 # KA10: With no fault, accepted crowds can miss deadlines
 
-Status: open, with no case
+Status: open
 Found by: a model's reading of the journal and the manual of c1d3c1c7.
 
-- What happens: With no fault, accepted crowds miss deadlines: 9,582 at 13,400 phones a core, 1,041 in a medium match, and 31 under `--fit`. A gap of
-  50 ms costs a cohort, and the default margin is now 50 ms.
-- Sources: journal/trials-0.6.md; journal/cheap-machines.md; journal/cohorts.md; journal/million.md.
-- Tried: More slack; yielding. Other tenants are blamed, without proof.
-- Fix (not tried): Record steal time and waits for each missed cohort. Measure such gaps when a machine is timed, and refuse a margin that they would
-  break, naming a shorter spread. Playing a cohort again is no cure: it gives phones a second try.
-- It was not reproduced for this page.
+## How it showed
+
+Earlier trials missed 9,582 outcomes at 13,400 phones a core, 1,041 in a medium match, and 31 under `--fit`.
+Of [twenty generated runs](../admission.md#twenty-runs-at-the-limit) at the largest accepted crowd, one missed 4.7% of its first segment.
+
+## Cause
+
+- A core that is taken away for a margin costs the running cohort. The case shows that.
+- At the very limit, a first segment can take more than the fifth that is kept as slack. No cohort of that run took over 7 ms, and the deadline found phones unplayed.
+  It recurred in 2 of 2 runs of abbf2dba, and in neither of two more with lanes, whose crowds were a tenth smaller. Why that segment is dearer was not found.
+
+## Fix
+
+None yet. Playing a cohort again would give its phones a second try, and counting the margin in CPU time would weaken the promise.
+
+## Cost
+
+None.
+
+## Test
+
+Case KA10, which is expected to fail.

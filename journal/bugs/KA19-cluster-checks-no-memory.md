@@ -18,12 +18,13 @@ Two store members must have room for the plans. The estimate now also counts the
 
 ## Cost
 
-A few reads of the kernel's files whenever the operator links up. The collectors' disks are still not counted.
+A few reads of the kernel's files whenever the operator links up.
 
 ## Test
 
 Case KA19, and the tests of `Mustered`.
 
-## Still open, with no case
+## The collectors' disks
 
-`run` accepts a run whose reports will not fit the collectors' disks. This was not reproduced.
+Two collectors must have room for the reports, and a local run counts them too. The estimate is half a byte for each outcome, which is about seven times what a calm match takes.
+`Mustered.TwoCollectorsMustHaveRoomForTheReports` and two tests of `Sizing` check it. Nodes that share a disk are each held against all of its free room.

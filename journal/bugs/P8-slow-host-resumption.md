@@ -25,8 +25,6 @@ Runs with short segments and distant or crowded hosts become `broken` at a resta
 `tests/cases`, case P8. `HostRunTest.AHostsOwnResumptionCountsFromItsStart` and
 `ButNotTheTimeInWhichNoParentKnewTheRun`.
 
-## Still open, with no case
+## What remains
 
-- As of c1d3c1c7, by reading, and not reproduced: With short segments, hosts that restart together take 3 to 5 segments to resume. `run` accepts the
-  layout, and it ends `broken`.
-- Fix (not tried): Count all hosts of a machine in that limit. The dealer now knows them.
+[V62](V62-hosts-own-start-is-not-sized.md).

@@ -21,8 +21,7 @@ One phone's time varies by more than the fifth that is kept as slack. So this ve
 
 `Sizing.RefusesAPhoneThatOutlastsTheMarginOnlyWhenItIsAlone`. It covers the rule, and not the timing.
 
-## Still open, with no case
+## What remains
 
-- As of c1d3c1c7, by reading, and not reproduced: `run` still accepts runs that miss: a lone phone at the edge missed 3 of 10, and so can a first
-  segment near the limit. Encoding is timed on four segments only. Restarts from outside have no cores set aside.
-- Fix (not tried): Size by the spread of several timings. Encode the dearest stretch of the run.
+Encoding was [V61](V61-towers-not-timed-on-peaks.md). A phone or a first segment at the very edge belongs to [KA10](KA10-accepted-crowds-miss.md).
+Nodes that restart from outside outrank a cohort as in [S321](S321-a-short-cut-piles-waves-up.md).

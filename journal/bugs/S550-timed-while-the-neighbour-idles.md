@@ -26,8 +26,6 @@ About a sixth fewer phones are accepted on such a pool. A machine with no other 
 
 `Dealer.TakesNoMachineToBeFasterThanMostWithItsProcessor`.
 
-## Still open, with no case
+## What remains
 
-- As of c1d3c1c7, by reading, and not reproduced: A machine with none like it is still dealt phones by one lucky timing, and can miss a quarter of
-  them. So can a small pool that is lucky together. A crowd that one timing fits is refused by the next.
-- Fix (not tried): Halve the room of a lone virtual core. Move phones away from a host that falls behind.
+[V101](V101-machine-slows-after-its-timing.md).

@@ -111,7 +111,7 @@ class RunCommand : public Command {
     if (sizing.phones_that_fit < scenario.phones() && !force_) {
       return run_here(smaller_crowd(scenario, sizing.phones_that_fit, sizing));
     }
-    if (!force_) check_disk(scenario, out_);
+    if (!force_) check_disk(scenario, sizing.hosts, out_);
     find_program("etcd");  // Its absence is told before anything is written.
     allow_links_to(kStores + kCollectors + 2 * (kTowers + sizing.hosts));  // For status and time.
     const LoopbackLayout ports(sizing.hosts);

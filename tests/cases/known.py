@@ -2,11 +2,12 @@
 
 OPEN = {
     "J211",
-    "V131",
     "J212",
     "K7",
+    "KA10",
     "KA11",
     "KA14",
+    "KA18",
     "KA31",
     "KA32",
     "O62",
@@ -23,9 +24,13 @@ OPEN = {
     "T963",
     "T981",
     "T982",
+    "V101",
     "V120",
+    "V131",
     "V28",
     "V3",
+    "V62",
+    "V63",
 }
 
 # Bugs that were found twice: the later ID, and the first.

@@ -10,6 +10,7 @@ import time
 from cases.harness.case import (
     BUG,
     CONTROL,
+    KESTREL,
     RIGHT,
     TMP,
     UNSURE,
@@ -25,6 +26,8 @@ from cases.harness.runs import STAND, Run
 from cases.harness.schedule import rehearse
 from cases.harness.slow_way import SlowWay
 from cases.marks import fault_case
+from promises.lab.conditions import Conditions
+from promises.lab.network import HUB
 
 
 @fault_case("C16", cores=6)
@@ -220,3 +223,17 @@ node = "host-1"
             " other"
         ),
     )
+
+
+@fault_case("KA18")
+def test_a_small_loss_costs_nothing_without_udp_or_bbr():
+    """The control has whatever congestion control the nodes choose."""
+    network = Conditions(loss=0.02, delay_ms=10, longest_datagram=0, only_for_hosts=True)
+    cluster = LabCluster(1, conditions=network)
+    for tower in [] if CONTROL else cluster.lab.cluster.with_role("tower"):
+        route = f"route replace default via {HUB} dev hub onlink congctl lock reno"
+        with cluster.killed(tower.name):
+            subprocess.run(["ip", "-netns", tower.address, *route.split()], check=True)
+    options = "--segments=6", "--phones=8", "--set=budget=2500"
+    verdict = cluster.start().run("run", *options, scenario=KESTREL).result()
+    conclude(not harm(verdict), summary(verdict))

@@ -46,11 +46,11 @@ def flip(database, query, offset, mask):
 class LabCluster(Operator):
     """It enters namespaces, so make it first. `faults` are all that will strike disks."""
 
-    def __init__(self, hosts, faults=(), lodgers=None):
+    def __init__(self, hosts, faults=(), lodgers=None, conditions=PERFECT):
         enter_namespaces()
         super().__init__(TMP, DATA / "one-group.toml", ["--receivers-per-host=1"])
         self.hosts = hosts
-        self.lab = Lab(PROGRAM, TMP, hosts, list(faults), PERFECT, False, lodgers or {})
+        self.lab = Lab(PROGRAM, TMP, hosts, list(faults), conditions, False, lodgers or {})
 
     def start(self):
         threading.Thread(target=self._tend, daemon=True).start()

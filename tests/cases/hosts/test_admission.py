@@ -4,11 +4,12 @@ import json
 import os
 import random
 import re
+import subprocess
 import sys
 
-from cases.harness.case import KESTREL, conclude, enter_namespaces, write
-from cases.harness.cluster import bare_cluster
-from cases.harness.commands import fault, sets
+from cases.harness.case import CONTROL, KESTREL, conclude, enter_namespaces, write
+from cases.harness.cluster import Cluster, bare_cluster
+from cases.harness.commands import fault, harm, sets, summary
 from cases.harness.runs import STAND, Run
 from cases.marks import fault_case
 
@@ -107,3 +108,57 @@ fading = false
 """
     took = Run("run", scenario + fault(1.5, "restart", "host-1")).result()["slowest_resume"]
     conclude(0 < took <= 2, f"the host took {took} segments to resume")
+
+
+def keep_busy(core, processes, seconds):
+    loops = f"for n in $(seq {processes}); do timeout {seconds} sh -c 'while :; do :; done' & done"
+    subprocess.run(list(map(str, [*on_core(core), "sh", "-c", f"{loops}; wait"])), check=True)
+
+
+def fitted_to_two_hosts(spread_ms):
+    """Each has a core of its own."""
+    cores = {"host-1": on_core(0), "host-2": on_core(1)}
+    cluster = bare_cluster(2, prefix=lambda name: cores.get(name, on_core(2)))
+    options = "--phones=2000000", "--fit", "--segments=3", "--receivers-per-host=1"
+    settings = sets(budget=1040, spread_ms=spread_ms)
+    return cluster.run("run", *options, *settings, scenario=KESTREL).on_air()
+
+
+@fault_case("KA10", cores=3)
+def test_a_brief_gap_in_a_cores_time_costs_nothing():
+    """Busy processes stand in for a hypervisor that takes the core away."""
+    run = fitted_to_two_hosts(spread_ms=950)
+    for opening in (1, 2):
+        run.at(opening)
+        keep_busy(0, processes=40, seconds=0.15)
+    verdict = run.result()
+    conclude(not harm(verdict), summary(verdict))
+
+
+@fault_case("V101", cores=3)
+def test_a_machine_that_slows_costs_nothing_while_another_has_room():
+    """Busy processes stand in for the other thread of a rented core."""
+    run = fitted_to_two_hosts(spread_ms=750)
+    keep_busy(0, processes=2, seconds=4)
+    verdict = run.result()
+    conclude(not harm(verdict), summary(verdict))
+
+
+@fault_case("V63")
+def test_restarts_of_the_back_end_cost_a_fitted_crowd_nothing():
+    """On two cores. A stall of the machine costs far less than the limit."""
+    enter_namespaces()
+    scenario = """
+segments = 45
+segment_ms = 200
+deadline_ms = 100
+budget = 40
+video.layer_kbps = [90, 300, 600]
+group = [{ name = "stand", phones = 3000000, target_layer = 3, loss = [0.1, 0.2] }]
+"""
+    for at_s, node in [] if CONTROL else [(1, "tower-2"), (3, "store-2"), (7, "collector-2")]:
+        scenario += fault(at_s, "restart", node)
+    run = Cluster(3).start().run("run", "--fit", scenario=scenario)
+    causes = run.result()["causes"]
+    missed = causes.get("missed", 0) / sum(causes.values())
+    conclude(missed < 0.002, f"{run.verdict}: {missed:.2%} of the outcomes missed")

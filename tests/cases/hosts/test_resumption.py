@@ -269,3 +269,20 @@ def test_a_host_whose_first_parents_are_left_out_need_not_search():
     conclude(
         dialled <= 6, f"it dialled {dialled:.0f} relays, of which it had 3 and then 3 as parents"
     )
+
+
+@fault_case("V62")
+def test_a_host_resumes_within_two_short_segments_or_the_run_is_refused():
+    segment_ms = 500 if CONTROL else 40
+    scenario = f"""
+segment_ms = {segment_ms}
+segments = {4000 // segment_ms}
+budget = 30
+video.layer_packets = [2, 4]
+group = [{{ name = "stand", phones = 20, target_layer = 2, loss = 0.05 }}]
+"""
+    run = Run("run", scenario + fault(1, "restart", "host-1") + fault(2.5, "restart", "host-2"))
+    if run.refused():
+        conclude(not CONTROL and "within 2 segments" in run.said, run.said)
+    took = run.result()["slowest_resume"]
+    conclude(0 < took <= 2, f"{run.verdict}: a host took {took} segments to resume")

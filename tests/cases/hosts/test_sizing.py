@@ -5,7 +5,18 @@ import json
 import os
 import time
 
-from cases.harness.case import BUG, KESTREL, RIGHT, UNSURE, conclude, few_cores, finish, need, write
+from cases.harness.case import (
+    BUG,
+    CONTROL,
+    KESTREL,
+    RIGHT,
+    UNSURE,
+    conclude,
+    few_cores,
+    finish,
+    need,
+    write,
+)
 from cases.harness.commands import call, fault, harm, new_directory, sets, spoilt, summary
 from cases.harness.processes import children, family, words_of
 from cases.harness.runs import Run, largest_accepted
@@ -214,3 +225,47 @@ def test_many_hosts_with_a_late_spread_fit_or_are_refused():
         finish(RIGHT, f"refused: {run.said.splitlines()[-1]}")
     verdict = run.result()
     conclude(sum(harm(verdict).values()) <= SEGMENTS * verdict["phones"] // 200, summary(verdict))
+
+
+@fault_case("V60")
+def test_an_accepted_run_has_time_for_phones_in_a_rare_fade():
+    """The slow kernel only keeps the stream small. The control spreads the same loss evenly."""
+    os.environ["LAYERCAST_KERNEL"] = "portable"
+    fades = "" if CONTROL else "burst_ms = 500"
+    scenario = f"""
+budget = 2200
+segments = 8
+spread_ms = 950
+video.layer_kbps = [8000]
+coding.scheme = "systematic"
+[[group]]
+name = "stand"
+phones = 200
+target_layer = 1
+loss = 0.01
+{fades}
+"""
+    run = Run("run", scenario, "--fit")
+    if run.refused():
+        conclude(not CONTROL and "one phone takes up to" in run.said, run.said)
+    result = run.result()
+    conclude("missed" not in result["causes"], f"{run.verdict}: {result['causes']}")
+
+
+@fault_case("V61")
+def test_a_run_whose_peaks_no_tower_can_encode_is_refused():
+    """In the control, every segment is a peak."""
+    os.environ["LAYERCAST_KERNEL"] = "portable"
+    write("sizes.csv", ["base", *(3_000_000 if CONTROL or 4 <= n < 9 else 9000 for n in range(24))])
+    scenario = """
+budget = 16000
+spread_ms = 0
+video = { sizes = "sizes.csv", columns = ["base"] }
+coding.scheme = "systematic"
+group = [{ name = "stand", phones = 4, target_layer = 1, loss = 0.02 }]
+"""
+    run = Run("run", scenario)
+    if run.refused():
+        conclude("to encode in time" in run.said, run.said)
+    causes = run.result()["causes"]
+    conclude("off_air" not in causes, f"{run.verdict}: {causes}")

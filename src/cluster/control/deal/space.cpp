@@ -53,18 +53,17 @@ std::optional<Shortage> refuse_memory_of(const RunSettings& settings, std::size_
   return std::nullopt;
 }
 
-// A member keeps each plan in its ledger and in etcd. The store does without one member.
-std::optional<Shortage> refuse_disks_of(const Scenario& scenario, std::size_t stored_plan,
+// A run does without one store member, and without one collector.
+std::optional<Shortage> refuse_disks_of(RoleKind role, double needed, std::string_view contents,
                                         std::span<const MusteredNode> nodes) {
-  const double needed = 2.0 * scenario.segments * stored_plan;
   std::vector<std::string> full;
   for (const auto& [node, resources, speed] : nodes) {
-    if (node.role == RoleKind::kStore && resources && resources->free_disk < needed)
+    if (node.role == role && resources && resources->free_disk < needed)
       full.push_back(node.name());
   }
   if (full.size() < 2) return std::nullopt;
-  return Shortage{fmt::format("the disks of {} and {} are too full for its {:.1f} MB of plans",
-                              full[0], full[1], needed / 1e6),
+  return Shortage{fmt::format("the disks of {} and {} are too full for its {:.1f} MB of {}",
+                              full[0], full[1], needed / 1e6, contents),
                   "larger disks or fewer segments"};
 }
 
@@ -73,7 +72,12 @@ std::optional<Shortage> refuse_disks_of(const Scenario& scenario, std::size_t st
 std::optional<Shortage> refuse_space(const RunSettings& settings, std::size_t stored_plan,
                                      std::span<const MusteredNode> nodes) {
   if (auto refusal = refuse_memory_of(settings, stored_plan, nodes)) return refusal;
-  return refuse_disks_of(settings.scenario, stored_plan, nodes);
+  // A member keeps each plan in its ledger and in etcd.
+  const double plans = 2.0 * settings.scenario.segments * stored_plan;
+  if (auto refusal = refuse_disks_of(RoleKind::kStore, plans, "plans", nodes)) return refusal;
+  const double reports =
+      disk_for_reports(settings.scenario, settings.hosts - settings.left_out.size());
+  return refuse_disks_of(RoleKind::kCollector, reports, "reports", nodes);
 }
 
 }  // namespace layercast::inline control

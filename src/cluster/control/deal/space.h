@@ -10,7 +10,7 @@
 namespace layercast::inline control {
 
 // Nodes under one limit on memory must fit it together. Two store members must have room for the
-// plans, each of which takes `stored_plan` bytes.
+// plans, each of which takes `stored_plan` bytes, and two collectors for the reports.
 std::optional<Shortage> refuse_space(const RunSettings& settings, std::size_t stored_plan,
                                      std::span<const MusteredNode> nodes);
 

@@ -198,6 +198,17 @@ double memory_for(const Scenario& scenario, std::size_t stored_plan, const Tenan
          tenants.towers * (plans_held_by_tower(scenario) * scenario.budget + lead);
 }
 
+double disk_for_reports(const Scenario& scenario, std::uint32_t hosts) {
+  constexpr double kBytesOfAReport = 120;
+  // Until a batch's histograms are full, each phone may add a bucket.
+  constexpr double kMostBuckets = 300;
+  constexpr double kBytesOfABucket = 2;
+  constexpr double kBytesOfAnOutcome = 0.5;  // Enough for sixteen kinds that are equally likely.
+  const double phones = scenario.phones();
+  return scenario.segments * (kBytesOfAReport * (hosts + kTowers) + kBytesOfAnOutcome * phones +
+                              kBytesOfABucket * std::min(phones, kMostBuckets * hosts));
+}
+
 std::optional<Shortage> refuse_memory(double needed, std::uint64_t free) {
   if (needed <= static_cast<double>(free)) return std::nullopt;
   return Shortage{fmt::format("the processes need about {:.2f} GB of memory, and {:.2f} GB is free",

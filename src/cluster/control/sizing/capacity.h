@@ -62,6 +62,9 @@ double cores_to_wake(const Scenario& scenario, double receivers, Duration block)
 double memory_for(const Scenario& scenario, std::size_t stored_plan, const Tenants& tenants);
 std::optional<Shortage> refuse_memory(double needed, std::uint64_t free);
 
+// In bytes, on one collector: see journal/batches.md.
+double disk_for_reports(const Scenario& scenario, std::uint32_t hosts);
+
 // Each takes about a byte a slot.
 double plans_held_by_tower(const Scenario& scenario);
 

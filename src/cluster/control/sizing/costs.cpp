@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <numeric>
 #include <set>
 #include <tuple>
 
 #include "cluster/control/sizing/dearest_segments.h"
+#include "cluster/feed/timing.h"
 #include "cluster/store/store_client.h"
 #include "core/coding/encoder.h"
 #include "core/planner/run/planner_memory.h"
@@ -83,17 +85,26 @@ std::uint32_t fullest_segment(const Planner& planner) {
   return fullest.second;
 }
 
-Duration measure_encoding_cost(const Planner& planner) {
+Duration mean_encoding_cost(const Planner& planner, Range segments) {
+  const auto samples = std::min<std::uint32_t>(kSampledPlans, segments.size());
   Duration total{};
-  for (std::uint64_t sample = 0; sample < kSampledPlans; ++sample) {
-    const std::uint32_t segment = sampled_segment(planner.scenario(), sample);
+  for (std::uint64_t sample = 0; sample < samples; ++sample) {
+    const std::uint32_t segment = segments.begin + (2 * sample + 1) * segments.size() / 2 / samples;
     const std::vector<Bytes> layers = read_layers(planner.scenario(), segment);
     const Plan plan = planner.plan(1, segment, layers);
     const Duration before = process_cpu_time();
     const EncodedSegment encoded(plan, layers);
     total += process_cpu_time() - before;
   }
-  return total / kSampledPlans;
+  return total / samples;
+}
+
+// The fullest stretch may shed layers, and so cost less than the others.
+Duration measure_encoding_cost(const Planner& planner) {
+  const Range all{0, planner.scenario().segments};
+  const Range fullest = fullest_stretch(planner.scenario());
+  const Duration usual = mean_encoding_cost(planner, all);
+  return fullest == all ? usual : std::max(usual, mean_encoding_cost(planner, fullest));
 }
 
 // A tower plans the first few segments before air time, and each of the others anew.
@@ -110,6 +121,20 @@ Duration measure_planning_cost(const Planner& planner) {
 }
 
 }  // namespace
+
+Range fullest_stretch(const Scenario& scenario) {
+  const std::uint32_t length =
+      std::clamp<std::int64_t>(kLead / scenario.times().frame_length(), 1, scenario.segments);
+  std::vector<std::uint64_t> before{0};
+  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
+    const LayerSizes sizes = layer_sizes(scenario, segment);
+    before.push_back(std::accumulate(sizes.begin(), sizes.end(), before.back()));
+  }
+  std::pair<std::uint64_t, std::uint32_t> fullest;
+  for (std::uint32_t first = 0; first + length <= scenario.segments; ++first)
+    fullest = std::max(fullest, {before[first + length] - before[first], first});
+  return {fullest.second, fullest.second + length};
+}
 
 std::size_t largest_stored_plan(const Planner& planner) {
   std::set<std::uint32_t> segments{fullest_segment(planner)};

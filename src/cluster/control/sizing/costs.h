@@ -5,6 +5,7 @@
 
 #include "cluster/control/sizing/trial_receivers.h"
 #include "cluster/control/sizing/trial_segment.h"
+#include "core/base/ranges.h"
 #include "core/planner/planner.h"
 #include "core/scenario/scenario.h"
 #include "os/machine.h"
@@ -18,7 +19,7 @@ struct Costs {
   // The mean of one tower, while it is on air.
   Duration planning{};
   std::size_t stored_plan = 0;  // In bytes.
-  Duration encoding{};          // The mean of one tower.
+  Duration encoding{};          // The mean of one tower, in the run or its fullest_stretch().
   ReceiverCost receiver;
   Duration dearest_phone{};
   // With a receiver to itself, if the crowd is small enough for that.
@@ -44,6 +45,10 @@ DearestPlans dearest_plans(const Planner& planner);
 
 // Only planning and encoding. Call it first, while the planner remembers no segment.
 Costs measure_tower(const Planner& planner);
+
+// The segments with the most video, of as many as the feed's lead lasts. A tower that falls behind
+// for less can catch up.
+Range fullest_stretch(const Scenario& scenario);
 
 // The most bytes that the plan of the fullest segment, or of a few others, takes in the store.
 std::size_t largest_stored_plan(const Planner& planner);

@@ -181,9 +181,11 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
   return sizing;
 }
 
-void check_disk(const Scenario& scenario, const Path& out) {
+void check_disk(const Scenario& scenario, std::uint32_t hosts, const Path& out) {
   const double plans = scenario.segments + kTowers * plans_held_by_tower(scenario);
-  const double needed = kStores * kStoreDiskBytes + plans * scenario.budget;
+  // The operator has a copy too.
+  const double reports = (kCollectors + 1) * disk_for_reports(scenario, hosts);
+  const double needed = kStores * kStoreDiskBytes + plans * scenario.budget + reports;
   const auto free = static_cast<double>(free_disk_space(out));
   if (needed <= free) return;
   throw MachineFailure(

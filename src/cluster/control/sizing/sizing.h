@@ -34,7 +34,7 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
                 const ProcessChoice& choice);
 
 // Throws MachineFailure if the disk that would hold `out` is too small for a run on this machine.
-void check_disk(const Scenario& scenario, const Path& out);
+void check_disk(const Scenario& scenario, std::uint32_t hosts, const Path& out);
 
 // Throws BadInput if the run's plans would be more than the store is meant to hold.
 void check_store(const Planner& planner, double most_bytes = kMostStoredBytes);

@@ -36,20 +36,40 @@ Duration time_phone(Phones& phones, std::uint32_t phone) {
   return process_cpu_time() - before;
 }
 
-std::uint32_t dearest_phone(const Scenario& scenario, const EncodedSegment& segment) {
-  constexpr std::uint32_t kPhonesOfAGroup = 8;
-  Phones phones(scenario);
-  phones.tune(segment.air());
-  std::pair<Duration, std::uint32_t> dearest{};
-  for (const Group& group : scenario.groups) {
-    for (std::uint32_t i = 0; i < std::min(group.phones, kPhonesOfAGroup); ++i) {
-      const std::uint32_t phone = group.first_phone + i;
-      // A record must be set twice, since the machine may have been at fault.
-      if (const Duration once = time_phone(phones, phone); once > dearest.first)
-        dearest = std::max(dearest, {std::min(once, time_phone(phones, phone)), phone});
+struct TimedPhone {
+  Duration time{};
+  std::uint32_t phone = 0;
+  std::uint64_t seed = 0;
+};
+
+// A fade that makes one outcome in a hundred dear can break a promise. The phones of a small group
+// meet it in other segments, for which other seeds stand in.
+TimedPhone dearest_phone(Scenario scenario, const EncodedSegment& segment) {
+  constexpr std::uint32_t kFewestOfAGroup = 8;
+  constexpr std::uint32_t kMostOfAGroup = 500;
+  constexpr Duration kPatience = std::chrono::seconds(2);
+  const Duration limit = process_cpu_time() + kPatience;
+  const std::uint32_t smallest =
+      std::max(1U, std::ranges::min_element(scenario.groups, {}, &Group::phones)->phones);
+  const auto draws = std::min<std::uint32_t>(scenario.segments, divide_up(kMostOfAGroup, smallest));
+  TimedPhone dearest{.seed = scenario.seed};
+  for (std::uint64_t draw = 0; draw < draws; ++draw, ++scenario.seed) {
+    Phones phones(scenario);
+    phones.tune(segment.air());
+    for (std::uint32_t i = 0; i < kMostOfAGroup; ++i) {
+      if ((draw > 0 || i >= kFewestOfAGroup) && process_cpu_time() > limit) return dearest;
+      for (const Group& group : scenario.groups) {
+        if (i >= group.phones || draw * group.phones + i >= kMostOfAGroup) continue;
+        const std::uint32_t phone =
+            group.first_phone + std::uint64_t{i} * stride_among(group.phones) % group.phones;
+        // A record must be set twice, since the machine may have been at fault.
+        Duration time = time_phone(phones, phone);
+        if (time > dearest.time) time = std::min(time, time_phone(phones, phone));
+        if (time > dearest.time) dearest = {time, phone, scenario.seed};
+      }
     }
   }
-  return dearest.second;
+  return dearest;
 }
 
 }  // namespace
@@ -92,12 +112,14 @@ PhoneCost time_segment(const Scenario& scenario, const EncodedSegment& segment,
 
 Duration time_dearest_phone(const Scenario& scenario, const EncodedSegment& segment,
                             Scratch scratch) {
-  const std::uint32_t phone = dearest_phone(scenario, segment);
+  const TimedPhone dearest = dearest_phone(scenario, segment);
+  Scenario drawn = scenario;
+  drawn.seed = dearest.seed;
   const auto time_as_first = [&] {
-    Phones phones(scenario, chosen_kernel(), scratch);
+    Phones phones(drawn, chosen_kernel(), scratch);
     phones.tune(segment.air());
     LeanHeap::trim();  // A receiver of few phones gives its pages back after each segment.
-    return time_phone(phones, phone);
+    return time_phone(phones, dearest.phone);
   };
   return std::min(time_as_first(), time_as_first());
 }

@@ -33,7 +33,7 @@ inline bool leaves_a_phone_alone(std::uint32_t phones, double receivers) {
   return phones < 2 * receivers;
 }
 
-// The CPU time of the dearest of a few phones from each group, as the first that a receiver plays
+// The CPU time of the dearest of many phones from each group, as the first that a receiver plays
 // in the segment. That one also draws the rows. A phone that has its receiver to itself is lean.
 Duration time_dearest_phone(const Scenario& scenario, const EncodedSegment& segment,
                             Scratch scratch);

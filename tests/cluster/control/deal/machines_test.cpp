@@ -114,5 +114,14 @@ TEST_F(Mustered, TwoMembersMustHaveRoomForThePlans) {
   EXPECT_THAT(lack(), HasSubstr("store-1 and store-2"));
 }
 
+TEST_F(Mustered, TwoCollectorsMustHaveRoomForTheReports) {
+  add(RoleKind::kHost, 10, 2);
+  add(RoleKind::kCollector, 3);
+  change([](std::uint32_t index, Resources& own) { own.free_disk = 20 * kMegabyte * index; });
+  EXPECT_EQ(lack(), "");
+  change([](std::uint32_t index, Resources& own) { own.free_disk = 5 * kMegabyte * index; });
+  EXPECT_THAT(lack(), HasSubstr("collector-1 and collector-2"));
+}
+
 }  // namespace
 }  // namespace layercast

@@ -4,8 +4,10 @@
 #include <gtest/gtest.h>
 
 #include "core/base/error.h"
+#include "core/base/random.h"
 #include "core/scenario/load.h"
 #include "core/scenario/source.h"
+#include "results/format/report.h"
 #include "support/temporary_directory.h"
 
 namespace layercast {
@@ -259,6 +261,52 @@ TEST(Sizing, OnlySegmentsPastPlanAheadCostPlanningOnAir) {
   EXPECT_EQ(planning_with("segments=2"), 0s);
   EXPECT_GT(planning_with("video.variation=0"), 0s);
   EXPECT_GT(planning_with("video.variation=0.3"), 0s);
+}
+
+TEST(Sizing, ChargesATowerForTheFullestStretchOfTheVideo) {
+  const TemporaryDirectory folder;
+  const auto with_peak_at = [&](std::uint32_t first) {
+    std::string sizes = "layer1\n";
+    for (std::uint32_t row = 0; row < 40; ++row) sizes += row - first < 2 ? "600000\n" : "1000\n";
+    write_file(folder / "sizes.csv", sizes);
+    write_file(folder / "cell.toml", R"(budget = 700
+packet_bytes = 1000
+video.sizes = "sizes.csv"
+coding.scheme = "plain"
+group = [{name = "all", phones = 1, target_layer = 1, loss = 0.01}])");
+    return load_scenario({.file = folder / "cell.toml"}).scenario;
+  };
+  for (const std::uint32_t first : {0, 9, 38})
+    EXPECT_EQ(fullest_stretch(with_peak_at(first)), (Range{first, first + 2}));
+
+  // The peak takes hundreds of times the work.
+  const Planner flat(with_peak_at(40));
+  const Duration usual = std::min(measure_tower(flat).encoding, measure_tower(flat).encoding);
+  EXPECT_GT(measure_tower(Planner(with_peak_at(9))).encoding, 3 * usual);
+}
+
+TEST(Sizing, AllowsForTheReportsOfPhonesThatAllFareDifferently) {
+  Random random(Stream::kPlanSearch, {1});
+  for (const std::uint32_t phones : {1, 40, 300, 20'000}) {
+    Scenario scenario = crowd_of(phones);
+    scenario.segments = 1;
+    Batch batch{.plans_heard = {1}};
+    for (std::uint32_t phone = 0; phone < phones; ++phone) {
+      const auto layer = static_cast<std::uint8_t>(random.below(5));
+      batch.outcomes.push_back({layer, layer == 4 ? Cause::kNone : Cause::kLoss});
+      batch.decode_times.add(random.below(800) * 1ms);
+      batch.latencies.add(random.below(10) * 1ms);
+    }
+    EXPECT_LT(seal(batch).bytes.size(), disk_for_reports(scenario, 1)) << phones;
+  }
+}
+
+TEST(Sizing, CountsTheReportsAgainstTheDiskOfALocalRun) {
+  const TemporaryDirectory folder;
+  Scenario scenario = crowd_of(4'000'000'000);
+  scenario.budget = 1;
+  scenario.segments = 1'000'000;
+  EXPECT_THROW(check_disk(scenario, 2, folder / "run"), MachineFailure);
 }
 
 TEST(Sizing, MeasuresACrowdThatKeepsEveryCoreBusy) {
