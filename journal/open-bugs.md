@@ -30,8 +30,7 @@ each first. Where a fix left something over, the end of its file says what.
 
 - [KA12](bugs/KA12-advice-overshoots-on-an-event.md): Advice may overshoot on a planned event
 - [KA13](bugs/KA13-larger-budget-refused.md): A budget above `min_budget` can be refused, or carry less video
-- Left over from [N36](bugs/N36-risk-of-fades-beside-peaks.md), [B71](bugs/B71-faded-sample-of-many-sizes.md),
-  [O14](bugs/O14-stopped-operator-blames-nodes.md), [T606](bugs/T606-av1-loses-its-shape.md)
+- Left over from [N36](bugs/N36-risk-of-fades-beside-peaks.md), [B71](bugs/B71-faded-sample-of-many-sizes.md)
 
 ## A verdict that cannot tell
 

@@ -19,8 +19,11 @@ An outage that began and ended while the operator stood still is not logged, unl
 ## Test
 `tests/cases`, case O14. `Operator.BlamesNoNodeForItsOwnStandstill`.
 
-## Still open, with no case
+## What a later reading found
 
-- As of c1d3c1c7, by reading, and not reproduced: The log misses an outage while the operator stood still. A killed relay's harm is "unexplained". A
-  receiver's crash is put down to a corrupting channel.
-- Fix (not tried): Batches now say who fed whom, so use that. Give a crash a cause of its own.
+- A killed relay's harm was unexplained. A host that lacked slots, and has no other explanation, now charges the faults of the relays whose batches list it
+  as a child, and on upwards through those that lacked slots too. Test: `FaultCostsTest.ARelayIsChargedWithTheSlotsThatItsChildrenLack`.
+- A receiver's crash was put down to a corrupting channel. A batch now lists its crashed seats. The cause is still `failed`, so programs see no new word.
+  Test: `FaultCostsTest.ACrashIsNotPutDownToACorruptingChannel`.
+- The log lacks an outage from outside that passes while the operator stands still. That is the cost above, and says nothing false. A restart and a host's
+  standstill are logged afterwards, by the node's own word. Any other harm is counted by its kind, under "No known fault". No ruling rests on the log.

@@ -13,7 +13,7 @@ All AV1 was stored as bare OBUs, which hold none of the three.
 
 ## Fix
 
-A stream of one spatial layer that has any of them stays in a container. Several spatial layers are still bare OBUs, and still lose all three in `watch`. That needs them stored beside the layers, which was not tried.
+A stream of one spatial layer that has any of them stays in a container. Several spatial layers stay bare OBUs, and `files/presentation.json` keeps the three for `watch`.
 
 ## Cost
 
@@ -21,9 +21,4 @@ Such a stream pays for its container, and `--dump` gives it as `layer1.bin` alon
 
 ## Test
 
-`tests/cli/test_import.py`, `test_av1_keeps_its_shape_and_pace`.
-
-## Still open, with no case
-
-AV1 of several spatial layers still loses its rotation, its pixels' shape and uneven times in `watch`. Store the three beside the layers. This was not
-reproduced.
+`tests/cli/test_import.py`, `test_av1_keeps_its_shape_and_pace` and `test_spatial_layers_keep_their_shape_and_pace`.

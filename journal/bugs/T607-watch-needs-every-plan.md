@@ -13,7 +13,7 @@ It replayed every segment, and a replay needs a plan.
 
 ## Fix
 
-It reads the record first, and replays only segments in which the phone had a layer. `explain` still refuses a segment with no plan.
+It reads the record first, and replays only segments in which the phone had a layer. Where there is no plan, `explain` gives the record alone.
 
 ## Cost
 
@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/cli/test_import.py`, `test_a_segment_with_no_plan_is_black`.
+`tests/cli/test_import.py`, `test_a_segment_with_no_plan_is_black`, and `tests/cli/test_explain.py`, `test_a_segment_without_a_plan_still_shows_its_record`.

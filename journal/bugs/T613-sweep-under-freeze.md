@@ -15,10 +15,13 @@ A sweep gives the figures on the true channels, which `plan` has under `with_bur
 
 Those are the figures that hold, and programs read them, so the manual was corrected.
 
+We weighed changing the program again. If `sweep` took `plan`'s meaning, `risk` would be the same at every point of a sweep over loss, and a program that
+reads it would get 0 where phones fail for certain. If `plan` took `sweep`'s, its `risk` would contradict its own `feasible` and `min_budget`. Neither figure is false.
+
 ## Cost
 
 None.
 
 ## Test
 
-None is new, since the program did not change.
+`tests/cli/test_sweep.py`, `test_a_frozen_sweep_predicts_as_plan_does_for_the_true_channels`, holds the program to the manual. Earlier releases pass it too.

@@ -13,12 +13,14 @@ The first guess was written under the final name.
 
 ## Fix
 
-All is written in `.unfinished-import`, and moved out at the end, the scenario last. The next import clears that folder. A kill between the three moves leaves finished files and no scenario.
+All is written in `.unfinished-import`, and moved out at the end, the scenario last. The next import clears that folder. It also takes back what a kill between the three moves left.
+On SIGINT, SIGTERM and SIGHUP, `import` and `watch` remove their work folders before they end.
 
 ## Cost
 
-A killed `import` or `watch` still leaves its work folder.
+None. SIGKILL leaves the work folder, as it must.
 
 ## Test
 
-`tests/cli/test_import.py`, `test_an_interrupted_import_leaves_no_draft`.
+`tests/cli/test_import.py`, `test_an_interrupted_import_leaves_no_draft`, `test_a_signal_leaves_no_work_folder` and
+`test_an_import_takes_over_from_one_killed_between_its_moves`.

@@ -1,10 +1,25 @@
 # T981: A host that is frozen from outside gets the wrong time and length
 
-Status: open
-Found by: an independent tester, who is a model. Its test is case T981 of `tests/cases`.
+Status: fixed
+Found by: an independent tester, who is a model.
 
-- Harm: the list of faults is wrong. The outcomes are right.
-- Steps: stop a host of a local run with SIGSTOP at 11.6 s, for 5 s.
-- Figures: page and text say "unreachable at 14.51 s for 2.18 s", and charge a segment to "No known fault".
-- Cause (not traced): the spell seems to begin when the operator gives the link up, and not at the host's last word.
-- No fix has been tried.
+## How it showed
+
+A host was stopped with SIGSTOP at 11.6 s, for 5 s. Page and text said "unreachable at 14.51 s for 2.18 s", and charged a segment to "No known fault".
+
+## Cause
+
+The spell was dated by the timeout of its link. It then hid the host's own account of its standstill.
+
+## Fix
+
+A link that timed out dates the spell by its last word, for any role and for cuts too. A host's own standstill takes the place of a spell that it explains,
+and is logged beside any other.
+
+## Cost
+
+A cut, or another role's freeze, may be dated up to a second early.
+
+## Test
+
+`Operator.DatesASilenceByTheLastWordAndThenByTheHostsOwnAccount`, and case T981 of `tests/cases`.

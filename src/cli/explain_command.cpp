@@ -3,7 +3,9 @@
 #include "cli/command.h"
 #include "cli/table.h"
 #include "core/base/error.h"
+#include "core/scenario/moves.h"
 #include "results/export/json.h"
+#include "results/outcomes/outcome_reader.h"
 #include "results/tally/sent_layers.h"
 #include "results/verdict/trimming.h"
 #include "results/verdict/words.h"
@@ -79,11 +81,11 @@ std::uint64_t longest_of(const RangeSet& set) {
 }
 
 std::string why_it_stopped(const Video& video, const Group& group, const Outcome& outcome,
-                           const Plan& plan) {
+                           const SentLayers& sent) {
   const bool renditions = video.streams[group.stream].renditions;
   const std::string next =
       renditions ? "a higher rendition" : fmt::format("layer {}", outcome.layer + 1);
-  if (SentLayers(video, plan.allocation).is_ceiling(group, outcome.layer)) {
+  if (sent.is_ceiling(group, outcome.layer)) {
     return fmt::format("the plan did not send {}, or too little of it for any phone", next);
   }
   switch (outcome.cause) {
@@ -108,12 +110,12 @@ std::string why_it_stopped(const Video& video, const Group& group, const Outcome
 }
 
 std::string told(const Video& video, const Group& group, const std::optional<Outcome>& outcome,
-                 const Plan& plan) {
+                 const SentLayers& sent) {
   if (!outcome) return "unreported";
   const std::string facts =
       fmt::format("{} {}, cause {}", video.noun(), outcome->layer, name_of(outcome->cause));
   return outcome->absent == Absence::kPresent
-             ? fmt::format("{}: {}", facts, why_it_stopped(video, group, *outcome, plan))
+             ? fmt::format("{}: {}", facts, why_it_stopped(video, group, *outcome, sent))
              : fmt::format("{}, absent: {}", facts, name_of(outcome->absent));
 }
 
@@ -191,6 +193,12 @@ class ExplainCommand : public Command {
     if (dump_ && dump_->empty()) throw BadInput("--dump needs the name of a directory");
     const RunDirectory run = RunDirectory::open(directory_);
     const Scenario& scenario = run.settings().scenario;
+    require_below(phone_, scenario.phones(), "phone");
+    require_below(segment_, scenario.segments, "segment");
+    if (!run.plan(segment_)) {
+      tell_the_record_alone(run);
+      return ExitStatus::kSuccess;
+    }
     const Replay replayed = replay(run, phone_, segment_);
     const Group& group = scenario.groups[replayed.group];
     const VideoStream& stream = scenario.video.streams[group.stream];
@@ -204,14 +212,43 @@ class ExplainCommand : public Command {
   }
 
  private:
-  void print_json(const Scenario& scenario, const Group& group, const Replay& replayed) const {
-    const VideoStream& stream = scenario.video.streams[group.stream];
+  Json phone_json(const Scenario& scenario, const Group& group, const Json& mean_loss) const {
     Json json{{"phone", phone_},
               {"segment", segment_},
               {"group", group.name},
               {"target_layer", group.target_layer},
-              {"mean_loss", replayed.mean_loss}};
+              {"mean_loss", mean_loss}};
+    const VideoStream& stream = scenario.video.streams[group.stream];
     if (!stream.name.empty()) json["stream"] = stream.name;
+    return json;
+  }
+
+  void tell_the_record_alone(const RunDirectory& run) const {
+    const Scenario& scenario = run.settings().scenario;
+    const Group& group =
+        scenario.groups[Itinerary(scenario).group_at(scenario.group_of(phone_), phone_, segment_)];
+    const std::optional<Outcome> recorded =
+        OutcomeReader(run).read(segment_).at(run.settings().assignment().seat_of(phone_));
+    const std::string lack =
+        fmt::format("no plan is stored for segment {}, so there is nothing to replay", segment_);
+    if (!recorded || dump_) throw BadInput(lack);
+    if (!json_) {
+      fmt::print("Phone {} of {}: {}.\n\nRecorded: {}.\n", phone_, group.name, lack,
+                 told(scenario.video, group, recorded, {}));
+      return;
+    }
+    Json json = phone_json(scenario, group, nullptr);
+    json["recorded"] = outcome_json(recorded);
+    for (const char* replayed :
+         {"layer", "cause", "absent", "layers", "lost_slots", "shared_fade_slots", "events",
+          "missing_slots", "late_slots", "block", "bytes_kept"})
+      json[replayed] = nullptr;
+    fmt::print("{}\n", json_text(json));
+  }
+
+  void print_json(const Scenario& scenario, const Group& group, const Replay& replayed) const {
+    const VideoStream& stream = scenario.video.streams[group.stream];
+    Json json = phone_json(scenario, group, replayed.mean_loss);
     json.update(outcome_json(replayed.account.outcome));
     json["recorded"] = outcome_json(replayed.recorded);
     json["layers"] = layers_json(stream, replayed);
@@ -260,9 +297,10 @@ class ExplainCommand : public Command {
     }
     print_strips(timeline, replayed);
     print_layers(video, layers_json(video.streams[group.stream], replayed));
+    const SentLayers sent(video, replayed.plan.allocation);
     fmt::print("\nReplayed: {}.\nRecorded: {}.\n",
-               told(video, group, replayed.account.outcome, replayed.plan),
-               told(video, group, replayed.recorded, replayed.plan));
+               told(video, group, replayed.account.outcome, sent),
+               told(video, group, replayed.recorded, sent));
   }
 
   Path directory_;

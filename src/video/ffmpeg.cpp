@@ -157,10 +157,11 @@ std::size_t run_ffmpeg(const Path& file, std::vector<std::string> arguments) {
   return frames;
 }
 
-std::vector<PictureHashes> hashes_of_pictures(const std::vector<Path>& files) {
+std::vector<PictureHashes> hashes_of_pictures(const std::vector<Path>& files, Damaged damaged) {
   const std::vector<MemoryFile> answers(files.size());
   Launch launch{.arguments = {"-nostdin", "-y"}};
   std::vector<std::string>& words = launch.arguments;
+  if (damaged == Damaged::kRefuse) words.emplace_back("-xerror");
   for (const Path& file : files)
     words.insert(words.end(), {"-noautorotate", "-i", ffmpeg_url(file)});
   for (std::size_t index = 0; index < files.size(); ++index) {

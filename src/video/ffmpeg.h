@@ -44,8 +44,10 @@ VideoTrack probe_video(const Path& file);
 std::size_t run_ffmpeg(const Path& file, std::vector<std::string> arguments);
 // A hash of each picture that a player gets from a file alone, in the order of showing.
 using PictureHashes = std::vector<std::string>;
+// What becomes of a frame that its decoder finds damaged.
+enum class Damaged { kSkip, kRefuse };
 // For each file. They share one start of FFmpeg, but no decoder.
-std::vector<PictureHashes> hashes_of_pictures(const std::vector<Path>& files);
+std::vector<PictureHashes> hashes_of_pictures(const std::vector<Path>& files, Damaged damaged);
 
 // A name that FFmpeg cannot take for an option or a protocol.
 std::string ffmpeg_url(const Path& file);

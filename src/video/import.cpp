@@ -14,7 +14,9 @@
 #include "core/scenario/wording.h"
 #include "video/av1_layers.h"
 #include "video/key_frames.h"
+#include "video/presentation.h"
 #include "video/starter_scenario.h"
+#include "video/work_folder.h"
 
 namespace layercast::inline real_video {
 namespace {
@@ -55,12 +57,12 @@ void cut_track(const VideoTrack& track, SegmentStarts starts, const Path& folder
 // A piece that FFmpeg refuses has none.
 std::vector<PictureHashes> pictures_of_pieces(const std::vector<Path>& pieces) {
   try {
-    return hashes_of_pictures(pieces);
+    return hashes_of_pictures(pieces, Damaged::kRefuse);
   } catch (const BadInput&) {
     std::vector<PictureHashes> each(pieces.size());
     for (std::size_t index = 0; index < pieces.size(); ++index) {
       try {
-        each[index] = hashes_of_pictures({pieces[index]}).front();
+        each[index] = hashes_of_pictures({pieces[index]}, Damaged::kRefuse).front();
       } catch (const BadInput&) {
         each[index].clear();
       }
@@ -73,7 +75,7 @@ std::vector<PictureHashes> pictures_of_pieces(const std::vector<Path>& pieces) {
 std::optional<std::size_t> first_unsound_piece(const VideoTrack& track, const Path& folder,
                                                std::size_t segments, std::size_t layer,
                                                std::string_view suffix) {
-  const PictureHashes whole = hashes_of_pictures({track.file}).front();
+  const PictureHashes whole = hashes_of_pictures({track.file}, Damaged::kSkip).front();
   if (whole.empty()) throw BadInput(track.file.string() + " has no picture that can be decoded");
   // Starting FFmpeg costs more than decoding a small piece, but each decoder holds its pictures.
   constexpr std::size_t kMostAtOnce = 4;
@@ -107,7 +109,7 @@ void check_pieces(const std::vector<VideoTrack>& tracks, const Path& folder, std
     unsound.push_back(index);
     fault = fmt::format(
         "segment {} of {} does not play alone as it does in the file. Intra refresh "
-        "does that.",
+        "does that, and so does a damaged frame.",
         *segment, tracks[index].file.string());
   }
   if (!unsound.empty()) throw BadInput(fault + mending_advice(tracks, segment_ms, unsound));
@@ -144,16 +146,6 @@ std::string_view container_for(const std::vector<VideoTrack>& tracks) {
   return std::ranges::any_of(tracks, &VideoTrack::degrees) ? kMp4 : kMatroska;
 }
 
-// Bare OBUs play upright, with square pixels and at an even pace.
-bool needs_container(const VideoTrack& track) {
-  // Half a frame is more than any container's rounding.
-  const auto is_uneven = [&](const CodedFrame& one, const CodedFrame& next) {
-    return std::abs((*next.time_s - *one.time_s) * track.frames_per_s - 1) > 0.5;
-  };
-  return track.degrees != 0 || !track.has_square_pixels ||
-         std::ranges::adjacent_find(track.frames, is_uneven) != track.frames.end();
-}
-
 void cut_tracks(const std::vector<VideoTrack>& tracks, const std::vector<SegmentStarts>& starts,
                 std::uint32_t segment_ms, const Path& folder, std::string_view suffix) {
   make_directory(folder);
@@ -183,8 +175,12 @@ std::string_view write_pieces(const std::vector<VideoTrack>& tracks,
                               const Path& folder) {
   if (tracks.size() == 1 && tracks.front().codec == "av1") {
     cut_tracks(tracks, starts, segment_ms, folder, kAv1LayerSuffix);
-    if (split_pieces(folder, starts.front().size()) > 1 || !needs_container(tracks.front()))
+    const bool has_layers = split_pieces(folder, starts.front().size()) > 1;
+    if (plays_as_bare_obus(tracks.front())) return kAv1LayerSuffix;
+    if (has_layers) {
+      save_presentation(tracks.front(), starts.front(), folder);
       return kAv1LayerSuffix;
+    }
     std::filesystem::remove_all(folder);
   }
   cut_tracks(tracks, starts, segment_ms, folder, container_for(tracks));
@@ -223,22 +219,30 @@ ImportedVideo import_video(const std::vector<Path>& inputs, std::uint32_t segmen
   const Descriptor lock = lock_directory(out);
   if (!lock) throw BadInput("another command is writing to " + out.string());
   const std::vector<Path> ours{out / "files", out / "sizes.csv", out / "scenario.toml"};
+  // However an import ends, what it has not finished is here, and the next one clears it away.
+  const Path draft = out / ".unfinished-import";
+  // One that was killed while it moved its files out has left the last of them, and not the first.
+  if (exists(draft / ours.back().filename())) {
+    for (const Path& path : ours) {
+      if (exists(draft / path.filename())) break;
+      if (exists(path)) std::filesystem::rename(path, draft / path.filename());
+    }
+  }
   for (const Path& path : ours) {
     if (std::filesystem::exists(std::filesystem::symlink_status(path)))
       throw BadInput(path.string() + " exists already; name a new directory");
   }
-  // However an import ends, what it has not finished is here, and the next one clears it away.
-  const Path draft = out / ".unfinished-import";
+  std::filesystem::remove_all(draft);
+  WorkFolder work(draft);
+  write_import(tracks, starts, segment_ms, draft);
   try {
-    std::filesystem::remove_all(draft);
-    write_import(tracks, starts, segment_ms, draft);
-    for (const Path& path : ours) std::filesystem::rename(draft / path.filename(), path);
-    std::filesystem::remove_all(draft);
+    work.finish([&] {
+      for (const Path& path : ours) std::filesystem::rename(work.file(path.filename()), path);
+    });
     sync_directory(out);
     return {tracks, load_scenario({.file = ours.back()}).scenario};
   } catch (...) {
     std::error_code ignored;
-    std::filesystem::remove_all(draft, ignored);
     for (const Path& path : ours) std::filesystem::remove_all(path, ignored);
     throw;
   }

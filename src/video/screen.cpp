@@ -10,28 +10,18 @@
 #include "study/simulation/replay.h"
 #include "video/av1_layers.h"
 #include "video/ffmpeg.h"
+#include "video/presentation.h"
+#include "video/work_folder.h"
 
 namespace layercast::inline real_video {
 namespace {
 
-// Beside the file, so that the finished video can be moved into its place.
-class WorkFolder {
- public:
-  explicit WorkFolder(const Path& file) : name_(file.string() + ".XXXXXX") {
-    if (mkdtemp(name_.data()) == nullptr) throw_errno("cannot write beside " + file.string());
-  }
-  WorkFolder(const WorkFolder&) = delete;
-  WorkFolder& operator=(const WorkFolder&) = delete;
-  ~WorkFolder() {
-    std::error_code ignored;
-    std::filesystem::remove_all(name_, ignored);
-  }
-
-  Path file(const std::string& name) const { return Path(name_) / name; }
-
- private:
-  std::string name_;
-};
+// So that the finished video can be moved into its place.
+Path make_folder_beside(const Path& file) {
+  std::string name = file.string() + ".XXXXXX";
+  if (mkdtemp(name.data()) == nullptr) throw_errno("cannot write beside " + file.string());
+  return name;
+}
 
 std::size_t frames_found_in(const Path& file) {
   try {
@@ -45,7 +35,7 @@ std::size_t frames_found_in(const Path& file) {
 class ScreenRecorder {
  public:
   ScreenRecorder(const Scenario& scenario, std::size_t stream, const Path& file)
-      : folder_(file),
+      : folder_(make_folder_beside(file)),
         is_raw_(has_av1_layers(scenario.video.streams[stream])),
         input_(folder_.file(is_raw_ ? "segment.obu" : "segment")),
         segment_ms_(scenario.segment_ms) {
@@ -53,13 +43,19 @@ class ScreenRecorder {
     const std::span layers = scenario.video.ladder(stream).part_of(all);
     write_file(input_, as_text(is_raw_ ? join_av1_layers(layers) : layers.back()));
     VideoTrack best = probe_video(input_);
+    if (is_raw_)
+      shown_ = load_presentation(layer_file(scenario.video.streams[stream], 0, 0).parent_path());
+    if (shown_)
+      std::tie(best.degrees, best.width, best.height) =
+          std::tie(shown_->degrees, shown_->width, shown_->height);
     if (best.degrees % 180 != 0) std::swap(best.width, best.height);
     // 4:2:0 needs even sides.
     size_ = fmt::format("{}x{}", round_up(best.width, 2), round_up(best.height, 2));
     frames_ = best.frames.size();
   }
 
-  // OBUs have no times, so their frames are spread evenly. The last segment may be short or long.
+  // OBUs have no times, so unless the import kept those, their frames are spread evenly. The last
+  // segment may be short or long.
   void add(ByteView stream, bool is_last) {
     write_file(input_, as_text(stream));
     std::vector<std::string> words;
@@ -69,7 +65,9 @@ class ScreenRecorder {
       words = {"-f", "obu", "-framerate", rate()};
     }
     words.insert(words.end(), {"-i", ffmpeg_url(input_)});
-    encode(std::move(words), is_last ? "" : fmt::format("trim=end={}ms,", segment_ms_));
+    std::string filters = shown_ ? shown_->filters(segments_) : "";
+    if (!is_last) filters += fmt::format("trim=end={}ms,", segment_ms_);
+    encode(std::move(words), filters);
   }
 
   void add_black() {
@@ -99,10 +97,10 @@ class ScreenRecorder {
   std::string rate() const { return fmt::format("{}/{}", 1000 * frames_, segment_ms_); }
 
   // Each frame keeps its time within the segment, and each segment begins by the run's clock.
-  void encode(std::vector<std::string> words, const std::string& trim) {
+  void encode(std::vector<std::string> words, const std::string& own_filters) {
     const std::string piece = ffmpeg_url(folder_.file(fmt::format("{}.mp4", segments_++)));
-    const std::string filters =
-        fmt::format("setpts=PTS-STARTPTS,{}scale=size={},setsar=1,format=yuv420p", trim, size_);
+    const std::string filters = fmt::format(
+        "setpts=PTS-STARTPTS,{}scale=size={},setsar=1,format=yuv420p", own_filters, size_);
     words.insert(words.end(), {"-an", "-vf", filters, "-fps_mode", "passthrough"});
     words.insert(words.end(),
                  {"-enc_time_base", "1/90000", "-c:v", "libx264", "-preset", "veryfast"});
@@ -115,6 +113,7 @@ class ScreenRecorder {
   bool is_raw_;
   Path input_;
   std::uint32_t segment_ms_;
+  std::optional<Presentation> shown_;
   std::string size_;
   std::size_t frames_ = 0;  // In a whole segment.
   std::size_t frames_encoded_ = 0;

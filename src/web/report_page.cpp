@@ -104,6 +104,7 @@ Json ReportData::of(const Verdict& verdict) {
   data["live"] = extent_ == Extent::kSoFar;
   data["untried"] = extent_ == Extent::kSoFar ? "" : verdict.untried;
   data["segments_judged"] = verdict.totals.segments;
+  data["segments_cut_short"] = extent_ == Extent::kSoFar ? 0 : verdict.cut_short.count();
   data["segment_ms"] = scenario.segment_ms;
   data["deadline_ms"] = scenario.deadline_ms;
   data["layers"] = scenario.video.most_layers();

@@ -1,4 +1,6 @@
 import random
+import sqlite3
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -90,3 +92,14 @@ def test_the_packets_of_an_empty_layer_are_heard(layercast: Program, tmp_path: P
     told = layercast.json("explain", tmp_path / "run", "--phone", 99, "--segment", 1)
     lost = sum(end - begin for begin, end in told["lost_slots"])
     assert told["layers"][0]["heard"] == told["layers"][0]["sent"] - lost > 0
+
+
+def test_a_segment_without_a_plan_still_shows_its_record(layercast: Program, run: Path) -> None:
+    explain = far_phone_at(layercast, run, 1)
+    whole = layercast.json(*explain)
+    with closing(sqlite3.connect(run / "plans.db")) as plans, plans:
+        plans.execute("DELETE FROM plans WHERE segment = 3")
+    told = layercast.json(*explain)
+    assert told.keys() == whole.keys()
+    assert (told["recorded"], told["layer"]) == (whole["recorded"], None)
+    assert "Recorded: layer 1" in layercast(*explain).stdout

@@ -1,6 +1,7 @@
 """Real video goes in through FFmpeg, and what phones decode plays in it."""
 
 import csv
+import os
 import re
 import shlex
 import shutil
@@ -78,15 +79,20 @@ def test_a_phone_decodes_the_pictures_that_were_imported(
     assert len(pictures(seat)) == 3 * FPS
 
 
-@pytest.mark.parametrize("name", ["scalable.mp4", "scalable.webm"])
-def test_every_layer_of_a_scalable_stream_plays(
-    layercast: Program, tmp_path: Path, name: str
-) -> None:
+def scalable_stream(layercast: Program, tmp_path: Path) -> Path:
     encoder = layercast.path.with_name("scalable_av1")
     if not encoder.exists():
         pytest.skip("needs the package libaom-dev")
     raw, stream = clip(tmp_path / "a.yuv", "rawvideo", width=256), tmp_path / "a.obu"
     stream.write_bytes(subprocess.check_output([encoder], input=raw.read_bytes()))
+    return stream
+
+
+@pytest.mark.parametrize("name", ["scalable.mp4", "scalable.webm"])
+def test_every_layer_of_a_scalable_stream_plays(
+    layercast: Program, tmp_path: Path, name: str
+) -> None:
+    stream = scalable_stream(layercast, tmp_path)
     ffmpeg("-framerate", FPS, "-i", stream, "-c", "copy", tmp_path / name)
     out, run, dump = tmp_path / "out", tmp_path / "run", tmp_path / "dump"
     told = layercast.json("import", tmp_path / name, "--out", out)
@@ -466,3 +472,53 @@ def test_av1_with_a_packet_for_each_layer_is_refused(layercast: Program, tmp_pat
     ffmpeg("-i", tmp_path / "a.ivf", "-c", "copy", tmp_path / "a.webm")
     told = layercast("import", tmp_path / "a.webm", "--out", tmp_path / "out", status=2).stderr
     assert "does not play alone" in told
+
+
+def test_spatial_layers_keep_their_shape_and_pace(layercast: Program, tmp_path: Path) -> None:
+    stream, flat = scalable_stream(layercast, tmp_path), tmp_path / "flat.mp4"
+    uneven = r"setts=ts=round((floor(N/10)+pow(mod(N\,10)/10\,2))/TB)"
+    ffmpeg("-framerate", 100, "-i", stream, "-c", "copy", "-bsf:v", uneven, "-aspect", 3, flat)
+    video, seat = turned(flat), tmp_path / "seat.mp4"
+    layercast("watch", simulated(layercast, video), "--phone", 0, "--out", seat)
+    assert probed(seat, "stream=width,height") == [128, 384]
+    assert times(seat) == pytest.approx(times(video), abs=0.002)
+    for file in video, seat:
+        first = "-frames 1 -vf format=gray,scale=4:4:flags=area -f rawvideo"
+        ffmpeg("-i", file, *first.split(), f"{file}.raw")
+    corners = [list(Path(f"{file}.raw").read_bytes()) for file in (video, seat)]
+    assert corners[1] == pytest.approx(corners[0], abs=8)
+
+
+@pytest.mark.parametrize("codec", [H264, "libvpx-vp9 -deadline realtime"])
+def test_a_frame_that_cannot_be_decoded_is_refused(
+    layercast: Program, tmp_path: Path, codec: str
+) -> None:
+    video = clip(tmp_path / "a.mp4", f"{codec} -bf 0")
+    at, size = (int(probed(video, f"packet={entry}")[19]) for entry in ("pos", "size"))
+    data = video.read_bytes()
+    video.write_bytes(data[:at] + bytes(size) + data[at + size :])
+    assert "damaged" in layercast("import", video, "--out", tmp_path / "out", status=2).stderr
+
+
+def test_a_signal_leaves_no_work_folder(layercast: Program, tmp_path: Path) -> None:
+    """FFmpeg's stand-in sends it, and waits until the command has ended."""
+    video, out = clip(tmp_path / "a.mp4", seconds=1), tmp_path / "unfinished"
+    watch = "watch", simulated(layercast, video), "--phone", 0, "--out", out / "seat.mp4"
+    stand_in = tmp_path / "ffmpeg"
+    stand_in.write_text("#!/bin/sh\nkill $PPID\nwhile kill -0 $PPID; do sleep 0.01; done\n")
+    stand_in.chmod(0o755)
+    for words in ("import", video, "--out", out), watch:
+        command = ["env", f"PATH={tmp_path}:{os.environ['PATH']}", layercast.path, *words]
+        assert subprocess.run(list(map(str, command))).returncode == -signal.SIGTERM
+        assert list(out.iterdir()) == []
+
+
+def test_an_import_takes_over_from_one_killed_between_its_moves(
+    layercast: Program, tmp_path: Path
+) -> None:
+    video, out = clip(tmp_path / "a.mp4", seconds=1), tmp_path / "out"
+    layercast("import", video, "--out", out)
+    (out / ".unfinished-import").mkdir()
+    (out / "scenario.toml").rename(out / ".unfinished-import/scenario.toml")
+    layercast("import", video, "--out", out)
+    assert sorted(file.name for file in out.iterdir()) == ["files", "scenario.toml", "sizes.csv"]

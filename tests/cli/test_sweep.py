@@ -128,3 +128,16 @@ def test_names_stay_text_in_the_table(layercast: Program, tmp_path: Path) -> Non
     (row,) = table_in(tmp_path / "out")
     assert row["limiting_group"] == '\'=1+1, "süd"'
     assert 'groups.=1+1, "süd".predicted' in row
+
+
+def test_a_frozen_sweep_predicts_as_plan_does_for_the_true_channels(
+    layercast: Program, tmp_path: Path
+) -> None:
+    frozen, change = (write_scenario(tmp_path), "--freeze"), "group.far.loss=0.7"
+    plan = layercast.json("plan", *frozen, "--set", change)
+    (point,) = layercast.json("sweep", *frozen, "--vary", change, "--out", tmp_path / "s")["points"]
+    told, true, swept = (
+        (one["risk"], one["mean_kbps"], one["groups"][1]["worst_success"])
+        for one in (plan, plan["with_bursts"], point)
+    )
+    assert swept == true != told

@@ -1,7 +1,7 @@
 // Which causes a run that was not kept is charged to.
 "use strict";
 
-/** @typedef {{who: Content[], why: Content[], fix?: Content[]}} Finding */
+/** @typedef {{who: Content[], why: Content[], fix?: Content[], title?: string}} Finding */
 
 /** @param {{miss_causes: Record<string, number>}[]} groups @param {...string} causes */
 function missesBy(groups, ...causes) {
@@ -89,8 +89,8 @@ function findingsOf(report) {
 }
 
 /** @param {Finding} finding */
-function findingBlock({ who, why, fix = [] }) {
-  return element("dl.finding", ...Object.entries({ "Who fell short": who, Why: why,
+function findingBlock({ who, why, fix = [], title = "Who fell short" }) {
+  return element("dl.finding", ...Object.entries({ [title]: who, Why: why,
     "What would fix it": fix }).map(([name, contents]) =>
     element("div", element("dt", name), element("dd", ...contents))));
 }

@@ -49,6 +49,13 @@ function withinCoverage(report) {
 }
 
 /** @param {RunReport} report */
+function runLength({ segments, segments_cut_short: lacking, segment_ms }) {
+  const [played, whole] =
+    [segments - lacking, segments].map((count) => duration((count * segment_ms) / 1000));
+  return lacking > 0 ? `${played} of ${whole}` : whole;
+}
+
+/** @param {RunReport} report */
 function headline(report) {
   const all = report.groups.length;
   const short = report.groups.filter((group) => isSurelyShort(report, group)).length;
@@ -171,7 +178,7 @@ function reportHeader(report) {
     figureList([
       ...spectrumFigures(report),
       ["Phones", commas(report.phones)],
-      ["Length", duration((report.segments * report.segment_ms) / 1000)],
+      ["Length", runLength(report)],
       [term("budget", "Budget"), counted(report.budget, "slot")],
       [report.trimmed && report.trimmed.bytes_kept < 1 ? "Video, cut to the cap" : "Video",
         kbps(report.video_kbps)],

@@ -230,6 +230,7 @@ interface RunReport {
   phones: number;
   segments: number;
   segments_judged: number;
+  segments_cut_short: number;
   segment_ms: number;
   deadline_ms: number;
   layers: number;

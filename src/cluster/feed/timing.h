@@ -3,11 +3,9 @@
 #pragma once
 
 #include "os/clock.h"
+#include "results/format/lead.h"
 
 namespace layercast::inline feed {
-
-// How long before its air time a tower sends a slot.
-inline constexpr Duration kLead = std::chrono::seconds(2);
 
 // A bundle holds the slots of this much air time.
 inline constexpr Duration kBundlePeriod = std::chrono::milliseconds(20);

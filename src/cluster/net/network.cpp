@@ -92,6 +92,9 @@ class ConnectedLink : public Link, protected Connection::Observer {
   }
   bool is_open() const final { return open_; }
   Instant heard_at() const override { return open_ ? connection_->heard_at() : Instant(); }
+  Duration last_silence() const final {
+    return connection_ ? BootClock::now() - connection_->heard_at() : Duration();
+  }
   Instant connected_at() const final {
     return connection_ ? connection_->connected_at().value_or(Instant()) : Instant();
   }

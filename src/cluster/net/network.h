@@ -52,6 +52,8 @@ class Link {
   virtual bool is_open() const = 0;
   // When anything last came. Even an idle link brings something once a second. Long ago if closed.
   virtual Instant heard_at() const = 0;
+  // For the handler of `closed`: how long nothing had come.
+  virtual Duration last_silence() const { return {}; }
 
   // When the other end's kernel took this connection, which its process may have yet to. Long ago
   // while it is being dialled.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/collector/progress_record.h"
 #include "cluster/feed/timing.h"
 #include "core/base/error.h"
 #include "core/coding/encoder.h"
@@ -61,6 +62,7 @@ Transmitter::Transmitter(const NodeContext& context, const KnownRun& run, FeedSe
                                          "Slots kept off air for want of a plan")),
       wrong_sources_(context.metrics.counter("tower_segments_refused_total",
                                              "Segments whose video did not match their plan")),
+      predecessor_(read_progress(context.data_directory / kProgressFile)),
       worker_(context.loop) {}
 
 std::optional<Duration> Transmitter::advance() {
@@ -87,11 +89,21 @@ bool Transmitter::primed() const {
          (run_.fixed() && progress_.next_slot == run_.fixed()->schedule.end());
 }
 
+// The blocks that passed while this tower was down are late too. Its disk tells which it had begun.
+void Transmitter::start_sending() {
+  const SlotNumber next = progress_.next_slot = run_.oldest_useful(BootClock::now());
+  if (!predecessor_) return;
+  const IncarnationProgress& last = predecessor_->progress;
+  const SlotNumber unsent = run_.fixed()->schedule.first_slot_of(
+      last.incarnation.run == run_.id() ? last.next_segment : 0);
+  late_.Increment(static_cast<double>(next - std::min(next, unsent)));
+}
+
 std::optional<Duration> Transmitter::send_due_bundles() {
   const FeedSchedule& schedule = run_.fixed()->schedule;
   const RunClock& clock = *run_.clock();
   SlotNumber& next = progress_.next_slot;
-  if (!std::exchange(progress_.started, true)) next = run_.oldest_useful(BootClock::now());
+  if (!std::exchange(progress_.started, true)) start_sending();
 
   while (next < schedule.end()) {
     const Instant now = BootClock::now();

@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 
+#include "cluster/collector/lineage.h"
 #include "cluster/feed/feed_server.h"
 #include "cluster/feed/protocol/known_run.h"
 #include "cluster/net/worker.h"
@@ -76,6 +77,7 @@ class Transmitter {
     std::map<std::uint32_t, Setback> setbacks;
   };
 
+  void start_sending();
   std::optional<Duration> send_due_bundles();
   std::optional<SlotNumber> most_urgent(SlotNumber due_end, Instant now);
   std::optional<SlotNumber> first_to_send(Range block, Instant now);
@@ -93,6 +95,7 @@ class Transmitter {
   Counter& late_;
   Counter& unplanned_;
   Counter& wrong_sources_;
+  const std::optional<Predecessor> predecessor_;
   Progress progress_;
   bool encoding_ = false;
   Worker worker_;

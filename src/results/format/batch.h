@@ -288,6 +288,8 @@ struct Batch {
   Histogram acknowledgement_times;
   // The hosts that had a link to its feed at any time while the block was on its way.
   RangeSet children;
+  // Those that are kFailed by their receiver's crash, and not by a corrupted packet. From format 6.
+  RangeSet crashed_seats;
   // As is_short_of_memory(). The kernel may then kill the host together with its supervisor.
   bool short_of_memory = false;
 

@@ -201,6 +201,7 @@ Batch unseal_batch(const Report& report) {
           .feed_delays = unpack(sealed.feed_delays()),
           .acknowledgement_times = unpack(sealed.acknowledgement_times()),
           .children = from_stored(sealed.children()),
+          .crashed_seats = from_stored(sealed.crashed_seats()),
           .short_of_memory = sealed.short_of_memory(),
           .is_draft = sealed.is_draft(),
           .format = format_of(report)};
@@ -308,6 +309,8 @@ Report seal(const Batch& batch) {
   pack(batch.feed_delays, *sealed.mutable_feed_delays());
   pack(batch.acknowledgement_times, *sealed.mutable_acknowledgement_times());
   if (!batch.children.empty()) *sealed.mutable_children() = to_stored(batch.children);
+  if (!batch.crashed_seats.empty())
+    *sealed.mutable_crashed_seats() = to_stored(batch.crashed_seats);
   sealed.set_is_draft(batch.is_draft);
   return wrap({batch.run, batch.host, flipped_if(batch.is_draft, batch.incarnation), batch.segment},
               sealed.SerializeAsString(), batch.format);

@@ -26,6 +26,8 @@ void take(Batch batch, HostOutcomes& host) {
     std::ranges::transform(host.seats, batch.outcomes, host.seats.begin(), stricter);
   }
   host.missing_slots.add(batch.missing_slots);
+  host.children.add(batch.children);
+  host.crashed_seats.add(batch.crashed_seats);
   host.slowest_resume = std::max(host.slowest_resume, batch.slowest_resume);
   host.doubt = std::max(host.doubt, batch.doubt);
 }
@@ -61,6 +63,7 @@ SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
       if (!gap.contains(segment)) return;
       outcomes.seats.assign(settings.assignment().seats(host), with.outcome);
       outcomes.doubt = with.doubt;
+      if (with.outcome == kWhileFailed) outcomes.crashed_seats.add({0, outcomes.seats.size()});
     };
     fill(gaps[host].down, while_down);
     fill(gaps[host].failed, {kWhileFailed});

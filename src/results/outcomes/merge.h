@@ -24,6 +24,8 @@ struct HostOutcomes {
   Doubt doubt = Doubt::kNone;
   // They rest on others' word that the host was lost.
   bool is_lost = false;
+  RangeSet children;       // See Batch.
+  RangeSet crashed_seats;  // With their receiver, or with the host.
 };
 
 // What the hosts measured beside the outcomes.

@@ -24,6 +24,7 @@ class ReadAhead {
 
   const SupervisorsWord& supervisors() const { return readers_.front().supervisors(); }
   std::uint32_t segments() const { return segments_; }
+  std::uint32_t segments_reported() const { return readers_.front().segments_reported(); }
   std::uint32_t segments_aired() const { return readers_.front().segments_aired(); }
   // Call it once for each of them.
   SegmentOutcomes next();

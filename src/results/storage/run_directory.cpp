@@ -253,6 +253,7 @@ void RunDirectory::write_log(const RunLog& log) {
   Json content{
       {"events", log.events}, {"node_restarts", log.node_restarts}, {"kernel", log.kernel}};
   if (log.cpu_seconds) content["cpu_seconds"] = *log.cpu_seconds;
+  if (log.was_cut_short) content["was_cut_short"] = true;
   if (log.unfinished_faults > 0) content["unfinished_faults"] = log.unfinished_faults;
   for (const auto& [index, fault] : log.faults) {
     content["faults"].push_back(
@@ -266,7 +267,8 @@ RunLog RunDirectory::log() const {
     RunLog log{.events = content.at("events"),
                .node_restarts = content.at("node_restarts"),
                .kernel = content.at("kernel"),
-               .unfinished_faults = content.value("unfinished_faults", 0U)};
+               .unfinished_faults = content.value("unfinished_faults", 0U),
+               .was_cut_short = content.value("was_cut_short", false)};
     if (content.contains("cpu_seconds")) log.cpu_seconds = content["cpu_seconds"].get<double>();
     for (const Json& fault : content.value("faults", Json::array())) {
       const FaultRecord record{Duration(fault.at("at_ns").get<std::int64_t>()), fault.at("index"),

@@ -38,6 +38,8 @@ struct RunLog {
   std::uint32_t unfinished_faults = 0;
   // The latest record of each fault among the events, by its index. Release 0.6.0 kept none.
   std::map<std::uint32_t, FaultRecord> faults;
+  // The command was interrupted, or the run stopped or replaced.
+  bool was_cut_short = false;
 
   // Logs what a record says of one of the scenario's faults. Returns whether any of that is news.
   bool add(std::span<const Fault> scenario, const FaultRecord& record);

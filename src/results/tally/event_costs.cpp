@@ -67,8 +67,9 @@ void EventCosts::count_phones(const SegmentOutcomes& outcomes, const SentLayers&
       if (outcome.layer >= band.needs || outcome.absent != Absence::kPresent) continue;
       const bool lost = outcome.cause == Cause::kLoss &&
                         !sent.is_ceiling(scenario_.groups[band.group], outcome.layer);
-      const bool corrupted =
-          outcome.cause == Cause::kFailed && corrupts(scenario_, band.group, outcomes.segment);
+      const bool corrupted = outcome.cause == Cause::kFailed &&
+                             !outcomes.hosts[host].crashed_seats.contains(seat) &&
+                             corrupts(scenario_, band.group, outcomes.segment);
       if (!lost && !corrupted && outcome.cause != Cause::kRank) continue;
       std::uint32_t& miss_end = miss_ends_[host][seat];
       for (const Strike& strike : open_[band.group]) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "results/format/host_name.h"
+#include "results/format/lead.h"
 #include "results/tally/event_costs.h"
 
 namespace layercast::inline results {
@@ -40,22 +41,29 @@ FaultCosts::FaultCosts(const RunSettings& settings, const Bands& bands,
       written_off_(written_off),
       extent_(extent),
       aired_(aired),
-      episodes_(settings.hosts) {
+      episodes_(settings.hosts),
+      lacks_slots_(settings.hosts) {
   for (std::size_t number = 0; number < log.size(); ++number) {
     by_node_[log[number].node].push_back(number);
   }
 }
 
-void FaultCosts::add(const SegmentOutcomes& outcomes, const SentLayers& sent) {
+void FaultCosts::add(const SegmentOutcomes& outcomes, const SentLayers& sent, bool was_cut_short) {
   segment_ = outcomes.segment;
   of_the_air_.reset();
+  for (std::uint32_t host = 0; host < outcomes.hosts.size(); ++host) {
+    const HostOutcomes& its = outcomes.hosts[host];
+    lacks_slots_[host] = !its.missing_slots.empty();
+    if (!its.children.empty()) children_[host] = its.children;
+  }
   for (std::uint32_t host = 0; host < outcomes.hosts.size(); ++host) {
     const std::vector<Outcome>& seats = outcomes.hosts[host].seats;
     for (std::size_t seat = 0; seat < seats.size(); ++seat) {
       const Outcome outcome = seats[seat];
       if (outcome.absent == Absence::kPresent && outcome.cause <= Cause::kRank) continue;
       const Band& band = bands_.of_seat(host, seat);
-      const std::optional<Harm> harm = harm_in(outcome, band, sent);
+      const std::optional<Harm> harm =
+          harm_in(outcome, outcomes.hosts[host].crashed_seats.contains(seat), band, sent);
       if (!harm) continue;
       FaultCost& cost = charge(*harm, host, seat);
       if (outcome.absent != Absence::kPresent) {
@@ -67,6 +75,7 @@ void FaultCosts::add(const SegmentOutcomes& outcomes, const SentLayers& sent) {
       if (outcome.layer < band.needs) ++cost.missed[band.group].causes[cause];
     }
     if (!seats.empty()) continue;
+    if (was_cut_short && !written_off_.contains(host) && blame(kUnreported, host).empty()) continue;
     for (std::size_t seat = 0; seat < bands_.of_host(host).size(); ++seat) {
       FaultCost& cost = charge(kUnreported, host, seat);
       const Band& band = bands_.of_seat(host, seat);
@@ -76,7 +85,8 @@ void FaultCosts::add(const SegmentOutcomes& outcomes, const SentLayers& sent) {
   }
 }
 
-std::optional<FaultCosts::Harm> FaultCosts::harm_in(Outcome outcome, const Band& band,
+std::optional<FaultCosts::Harm> FaultCosts::harm_in(Outcome outcome, bool has_crashed,
+                                                    const Band& band,
                                                     const SentLayers& sent) const {
   switch (outcome.absent) {
     case Absence::kDown:
@@ -92,7 +102,8 @@ std::optional<FaultCosts::Harm> FaultCosts::harm_in(Outcome outcome, const Band&
   if (sent.is_ceiling(scenario_.groups[band.group], outcome.layer)) return std::nullopt;
   if (outcome.cause != Cause::kFailed) return outcome.cause == Cause::kOffAir ? kOffAir : kLate;
   // A channel that corrupts packets fails verification by itself.
-  return corrupts(scenario_, band.group, segment_) ? std::nullopt : std::optional(kFailed);
+  return !has_crashed && corrupts(scenario_, band.group, segment_) ? std::nullopt
+                                                                   : std::optional(kFailed);
 }
 
 FaultCost& FaultCosts::charge(Harm harm, std::uint32_t host, std::size_t seat) {
@@ -140,7 +151,8 @@ FaultNumbers FaultCosts::blame(Harm harm, std::uint32_t host) {
 
   // A host that recovers from any harm may lack slots a little longer.
   const auto other = std::ranges::find_if(episodes_[host], going_on);
-  return other != episodes_[host].end() ? *other->faults : FaultNumbers{};
+  if (other != episodes_[host].end()) return *other->faults;
+  return lacks_slots_[host] ? of_relays_above(host) : FaultNumbers{};
 }
 
 bool FaultCosts::holds_up_reports(const NodeEvent& fault) const {
@@ -192,6 +204,22 @@ FaultNumbers FaultCosts::of_the_air() const {
   // To cost a plan, the store must be out for about all the time in which that could be committed.
   const Duration midway = start - scenario_.start_of(scenario_.plan_ahead) / 2;
   return towers.empty() ? of_any_two(store_names, midway, midway) : towers;
+}
+
+// The trail leads on through relays that lacked slots themselves.
+FaultNumbers FaultCosts::of_relays_above(std::uint32_t host) const {
+  const Duration from = scenario_.start_of(segment_) - kLead;
+  const Duration to = scenario_.times().block_end(segment_);
+  std::set<std::size_t> faults;
+  std::vector starved{host};
+  for (std::size_t next = 0; next < starved.size(); ++next) {
+    for (const auto& [relay, children] : children_) {
+      if (!children.contains(starved[next])) continue;
+      for (const std::size_t fault : faults_of(host_name(relay), from, to)) faults.insert(fault);
+      if (lacks_slots_[relay] && std::ranges::count(starved, relay) == 0) starved.push_back(relay);
+    }
+  }
+  return {faults.begin(), faults.end()};
 }
 
 std::optional<FaultCost> FaultCosts::sum(std::span<const Account* const> accounts) {

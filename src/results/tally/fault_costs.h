@@ -9,7 +9,9 @@
 //   failed         its host died
 //   unreported     its host died, or had a fault that outlasted the run; while it lasts, any fault
 //   off_air        both towers had a fault; or else two store members had, while its plan was due
-//   missed, feed   any fault of its host; or else as for off_air
+//   missed, feed   any fault of its host; or else as for off_air; or else, if the host lacked
+//   slots,
+//                  any fault of a relay above it
 //
 // A host that was only seen to be unreachable fits every kind. The fault must overlap the time from
 // the segment's start to its deadline, or the harm must have gone on without a break since it did.
@@ -72,8 +74,9 @@ class FaultCosts {
   FaultCosts(const RunSettings& settings, const Bands& bands, std::span<const NodeEvent> log,
              const std::set<std::uint32_t>& written_off, Extent extent, std::uint32_t aired);
 
-  // Takes the segments in order, from 0.
-  void add(const SegmentOutcomes& outcomes, const SentLayers& sent);
+  // Takes the segments in order, from 0. What one lacks because the run `was_cut_short` needs no
+  // other explanation.
+  void add(const SegmentOutcomes& outcomes, const SentLayers& sent, bool was_cut_short);
 
   // For each fault of the log, all the harm in which it had a part.
   std::vector<std::optional<FaultCost>> costs() const;
@@ -104,7 +107,8 @@ class FaultCosts {
     std::vector<bool>* harmed = nullptr;
   };
 
-  std::optional<Harm> harm_in(Outcome outcome, const Band& band, const SentLayers& sent) const;
+  std::optional<Harm> harm_in(Outcome outcome, bool has_crashed, const Band& band,
+                              const SentLayers& sent) const;
   FaultCost& charge(Harm harm, std::uint32_t host, std::size_t seat);
   FaultNumbers blame(Harm harm, std::uint32_t host);
   bool holds_up_reports(const NodeEvent& fault) const;
@@ -112,6 +116,7 @@ class FaultCosts {
   FaultNumbers faults_of(const std::string& node, Duration from, Duration to) const;
   FaultNumbers of_any_two(std::span<const std::string> nodes, Duration from, Duration to) const;
   FaultNumbers of_the_air() const;
+  FaultNumbers of_relays_above(std::uint32_t host) const;
   static std::optional<FaultCost> sum(std::span<const Account* const> accounts);
 
   const Scenario& scenario_;
@@ -126,6 +131,9 @@ class FaultCosts {
   std::map<FaultNumbers, Account> accounts_;
   // By host.
   std::vector<std::array<Episode, kHarms>> episodes_;
+  std::vector<bool> lacks_slots_;
+  // For each relay, the hosts that it fed when it last reported any.
+  std::map<std::uint32_t, RangeSet> children_;
 };
 
 }  // namespace layercast::inline results

@@ -62,7 +62,7 @@ void Tally::add(const SegmentOutcomes& outcomes, const SentLayers& sent) {
     if (outcomes.hosts[host].seats.empty()) {
       count_unreported(host);
     } else {
-      count_reported(host, outcomes.hosts[host].seats);
+      count_reported(host, outcomes.hosts[host]);
     }
   }
   TimeBucket& bucket = current_bucket();
@@ -82,13 +82,17 @@ void Tally::add(const SegmentOutcomes& outcomes, const SentLayers& sent) {
   bucket.segments.end = ++totals_.segments;
 }
 
-void Tally::count_reported(std::uint32_t host, std::span<const Outcome> seats) {
+void Tally::count_reported(std::uint32_t host, const HostOutcomes& outcomes) {
+  const std::span seats = outcomes.seats;
   const std::span numbers = bands_.of_host(host);
   for (std::size_t seat = 0; seat < seats.size(); ++seat) {
     const Outcome outcome = seats[seat];
     Cell& cell = cells_[numbers[seat]];
     if (outcome.absent == Absence::kPresent) {
       ++cell.present[outcome.layer][static_cast<std::size_t>(outcome.cause)];
+      if (outcome.cause == Cause::kFailed && outcome.layer == 0 &&
+          outcomes.crashed_seats.contains(seat))
+        ++cell.crashed;
     } else {
       ++cell.others.absent;
       ++totals_.absences[static_cast<std::size_t>(outcome.absent)];
@@ -126,7 +130,8 @@ Counts Tally::empty_cell(std::size_t band, const SentLayers& sent) {
     std::ranges::copy(present, causes.by_cause.begin());
     if (sent.is_ceiling(its, layer))
       causes.not_sent = present[static_cast<std::size_t>(Cause::kLoss)];
-    const std::uint32_t failed = present[static_cast<std::size_t>(Cause::kFailed)];
+    const std::uint32_t failed =
+        present[static_cast<std::size_t>(Cause::kFailed)] - std::exchange(cells_[band].crashed, 0);
     if (failed > 0 && corrupts(scenario_, group, totals_.segments)) causes.corrupted = failed;
     totals_.causes.add(causes);
     counts.layers[layer] += std::reduce(present.begin(), present.end());

@@ -86,10 +86,11 @@ class Tally {
   // One band in the segment in hand.
   struct Cell {
     std::array<std::array<std::uint32_t, kCauses>, kMaxLayers + 1> present{};
+    std::uint32_t crashed = 0;  // Of those that failed with no layer.
     Counts others;
   };
 
-  void count_reported(std::uint32_t host, std::span<const Outcome> seats);
+  void count_reported(std::uint32_t host, const HostOutcomes& outcomes);
   void count_unreported(std::uint32_t host);
   Counts empty_cell(std::size_t band, const SentLayers& sent);
   TimeBucket& current_bucket();

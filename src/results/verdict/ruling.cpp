@@ -39,6 +39,15 @@ Sentences slow_resume(const RunSettings& /*settings*/, const Verdict& verdict) {
                       host_name(verdict.slowest_host), verdict.slowest_resume, kResumeSegments)};
 }
 
+std::map<std::uint32_t, RangeSet> owed_by_hosts(const Verdict& verdict) {
+  std::map<std::uint32_t, RangeSet> owed;
+  for (const auto& [host, segments] : verdict.unreported) {
+    if (RangeSet own = segments.without(verdict.cut_short); !own.empty())
+      owed[host] = std::move(own);
+  }
+  return owed;
+}
+
 Sentences silent_hosts(const RunSettings& settings, const Verdict& verdict) {
   if (verdict.unreported.empty()) return {};
   const std::string outcomes = counted(verdict.totals.all.unreported, "outcome");
@@ -47,14 +56,23 @@ Sentences silent_hosts(const RunSettings& settings, const Verdict& verdict) {
                         describe(verdict.unreported.begin()->second, "segment"))};
   }
   Sentences found;
-  for (const auto& [host, segments] : verdict.unreported) {
+  const std::map<std::uint32_t, RangeSet> owed = owed_by_hosts(verdict);
+  for (const auto& [host, segments] : owed) {
     if (found.size() == kHostsListed) {
-      found.push_back(fmt::format("The same goes for {}.",
-                                  counted(verdict.unreported.size() - kHostsListed, "more host")));
+      found.push_back(
+          fmt::format("The same goes for {}.", counted(owed.size() - kHostsListed, "more host")));
       break;
     }
     found.push_back(
         fmt::format("{} has not reported {}.", host_name(host), describe(segments, "segment")));
+  }
+  RangeSet end;
+  for (const auto& [host, segments] : verdict.unreported)
+    end.add(segments.shared_with(verdict.cut_short));
+  if (!end.empty()) {
+    found.push_back(
+        fmt::format("The run was cut short, or its end has not been fetched: it lacks {}.",
+                    describe(end, "segment")));
   }
   return found;
 }
@@ -247,7 +265,7 @@ Sentences notes_on(const RunSettings& settings, const Verdict& verdict) {
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     note_on_group(scenario, scenario.groups[index], verdict.totals.groups[index], notes);
   }
-  if (!settings.simulated && !verdict.unreported.empty()) {
+  if (!settings.simulated && !owed_by_hosts(verdict).empty()) {
     notes.push_back(fmt::format(
         "Unreported: {}. `layercast report DIR --write-off HOST` counts a host's as not reached.",
         counted(verdict.totals.all.unreported, "outcome")));

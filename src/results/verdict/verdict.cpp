@@ -7,6 +7,7 @@
 #include <set>
 
 #include "core/scenario/moves.h"
+#include "results/format/lead.h"
 #include "results/verdict/omissions.h"
 #include "results/verdict/ruling.h"
 #include "results/verdict/words.h"
@@ -134,6 +135,22 @@ static ModeMix mix_of(const RunDirectory& run, std::uint32_t segments) {
   return mix;
 }
 
+// With the segments that were still under way then. One host may have sealed the first of those.
+static RangeSet segments_cut_short(const RunSettings& settings, const ReadAhead& reader,
+                                   const RunLog& log) {
+  // Towers are ahead of the air, and a batch takes a moment to arrive.
+  constexpr Duration kUnderWay = kLead + std::chrono::seconds(1);
+  const Scenario& scenario = settings.scenario;
+  const std::uint32_t aired = reader.segments_aired();
+  const std::uint32_t reported = reader.segments_reported();
+  // In a run's last seconds the towers have finished, and only the log tells.
+  if (settings.simulated || (log.was_cut_short ? reported : aired) >= scenario.segments) return {};
+  const Duration end = scenario.start_of(aired);
+  std::uint32_t first = std::max(reported, 1U) - 1;
+  while (scenario.deadline_of(first) + kUnderWay < end) ++first;
+  return RangeSet({first, scenario.segments});
+}
+
 Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& progress) {
   const RunSettings& settings = run.settings();
   Verdict verdict;
@@ -149,6 +166,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
     verdict.log.add(settings.scenario.faults, record);
   }
   verdict.knows_faults = verdict.knows_restarts || supervisors.tells_of_every_fault;
+  verdict.cut_short = segments_cut_short(settings, reader, verdict.log);
   Evidence evidence(run, verdict);
   const ModeMix mix = mix_of(run, reader.segments());
   Bands bands(settings, mix);
@@ -165,7 +183,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
     bands.turn_to(segment);
     tally.add(outcomes, sent);
     if (plan) tally.add_plan(*plan);
-    if (!settings.simulated) faults.add(outcomes, sent);
+    if (!settings.simulated) faults.add(outcomes, sent, verdict.cut_short.contains(segment));
     evidence.add(outcomes, plan);
     progress("Judging segments", segment + 1, segments);
   }

@@ -50,6 +50,8 @@ struct Verdict {
 
   // The segments that lack a batch, for each host that is not written off.
   std::map<std::uint32_t, RangeSet> unreported;
+  // The end of a run whose towers' and hosts' reports all stop early. No host owes what it lacks.
+  RangeSet cut_short;
   // The hosts that were lost with their reports, and the segments that others account for.
   std::map<std::uint32_t, RangeSet> gone;
   // The segments that have outcomes in doubt, for each reason and host.

@@ -201,8 +201,8 @@ def test_simultaneous_write_offs_are_all_remembered():
             done = [
                 host for host, command in commands.items() if "verdict" in command.finish().json
             ]
-            reasons = " ".join(Command("report", copy.name).finish(100).json["reasons"])
-            forgotten += any(f"{host} has not reported" in reasons for host in done)
+            owing = Command("report", copy.name).finish(100).json["unreported_hosts"]
+            forgotten += any(host in owing for host in done)
         return (
             forgotten == 0,
             f"a write-off that ended with a verdict was forgotten in {forgotten} of {tries} tries",

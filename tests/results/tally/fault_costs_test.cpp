@@ -107,14 +107,44 @@ TEST_F(FaultCostsTest, UnreportedOutcomesGoToTheFaultThatTheHostNeverCameBackFro
 TEST_F(FaultCostsTest, AFaultThatOutlastsARunThatEndedEarlyHoldsUpWhatWasAired) {
   std::erase_if(batches, [](const Batch& one) { return one.segment >= (one.host == 0 ? 1 : 6); });
   EXPECT_EQ(segments_of({{1.5, "host-1", "kill", 9}, {2, "host-2", "kill", 1}}),
-            "[[[1,6]],null,[[6,30]]]");
+            "[[[1,6]],null,null]");
   EXPECT_EQ(told["events"][0]["cost"]["unreported"], 5 * 4);
 }
 
 TEST_F(FaultCostsTest, TheTowersTellHowFarARunWithNoBatchGot) {
   batches.clear();
   run->store(std::vector{seal(SendRecord{.run = 42, .incarnation = 1, .segment = 4})});
-  EXPECT_EQ(segments_of({{0, "host-1", "kill", 9}}), "[[[0,5]],[[0,30]]]");
+  EXPECT_EQ(segments_of({{0, "host-1", "kill", 9}}), "[[[0,5]],null]");
+}
+
+TEST_F(FaultCostsTest, TheEndOfARunThatWasCutShortIsNobodysFault) {
+  std::erase_if(batches, [](const Batch& one) { return one.segment >= 10 + one.host; });
+  EXPECT_EQ(segments_of({}), "[null]");
+  EXPECT_EQ(told["verdict"], "incomplete");
+  EXPECT_EQ(
+      told["reasons"],
+      Json{"The run was cut short, or its end has not been fetched: it lacks segments 10-29."});
+  EXPECT_EQ(told["notes"], Json::array());
+}
+
+TEST_F(FaultCostsTest, ARelayIsChargedWithTheSlotsThatItsChildrenLack) {
+  for (const std::uint32_t segment : {6, 20}) {
+    harm(1, Range::only(segment), {0, Cause::kFeed});
+    batch(1, segment).missing_slots.add({0, 2});
+    batch(0, segment).children.add(Range::only(1));
+  }
+  harm(1, {4, 5}, kLate);
+  EXPECT_EQ(segments_of({{4.5, "host-1", "restart"}}), "[[[6,7]],[[4,5],[20,21]]]");
+}
+
+TEST_F(FaultCostsTest, ACrashIsNotPutDownToACorruptingChannel) {
+  RunSettings settings = two_hosts(8, 30);
+  for (Group& group : settings.scenario.groups) group.loss.corrupt = 0.01;
+  begin(settings);
+  harm(0, {3, 5}, {0, Cause::kFailed});
+  batch(0, 4).crashed_seats.add({0, 4});
+  EXPECT_EQ(segments_of({}), "[[[4,5]]]");
+  EXPECT_EQ(verdict().totals.causes.corrupted, 4);
 }
 
 }  // namespace

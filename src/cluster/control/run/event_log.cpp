@@ -13,6 +13,10 @@ constexpr Duration kEcho = std::chrono::milliseconds(500);
 // An operator that stands still for less loses no link by it.
 constexpr Duration kStandstill = std::chrono::seconds(1);
 
+constexpr const char* kUnreachable = "unreachable";
+// An idle link brings a word each second, and a closed one takes about as long to open again.
+constexpr double kBlurOfASilenceS = 2;
+
 // Well above the rounding of an event's times.
 constexpr double kSameInstantS = 1e-6;
 
@@ -54,7 +58,9 @@ void EventLog::changed(const NodeState& before, const NodeState& after, Duration
     if (woke_at_ && now < *woke_at_ + kLinkTimeout) {
       doubted_[node] = now;
     } else {
-      open_event(node, now);
+      // A link that timed out lost its node when that fell silent. Any other did as it closed.
+      const Duration since = now - (after.silence >= kLinkTimeout ? after.silence : Duration());
+      open_event(node, std::max(since, std::min(now, Duration())));
     }
   } else if (const auto open = open_events_.extract(node)) {
     NodeEvent& event = log_.events[open.mapped()];
@@ -64,20 +70,31 @@ void EventLog::changed(const NodeState& before, const NodeState& after, Duration
 }
 
 bool EventLog::stood_still(const std::string& node, std::span<const Standstill> standstills) {
-  const std::size_t known = log_.events.size();
+  bool has_changed = false;
   Duration& last = last_standstill_[node];
   for (const auto& [from, to] : standstills) {
     if (to <= last) continue;
     const double from_s = to_seconds(std::max(from, std::exchange(last, to)));
     const double to_s = to_seconds(to);
+    // The host knows better what the operator saw as a silence.
+    const auto was_this = [&](const NodeEvent& event) {
+      return event.node == node && event.what == kUnreachable && event.for_s > 0 &&
+             event.at_s < to_s && event.at_s > from_s - kBlurOfASilenceS &&
+             event.at_s + event.for_s > from_s &&
+             event.at_s + event.for_s < to_s + kBlurOfASilenceS;
+    };
     const auto covers = [&](const NodeEvent& event) {
-      return event.node == node && event.what != name_of(FaultKind::kCut) && event.at_s < to_s &&
+      return event.node == node && event.what != name_of(FaultKind::kCut) &&
+             event.what != kUnreachable && event.at_s < to_s &&
              event.at_s + event.for_s > from_s + kSameInstantS;
     };
     if (std::ranges::any_of(log_.events, covers)) continue;
-    log_.events.push_back({from_s, node, std::string(name_of(FaultKind::kPause)), to_s - from_s});
+    const NodeEvent pause{from_s, node, std::string(name_of(FaultKind::kPause)), to_s - from_s};
+    const auto silence = std::ranges::find_if(log_.events, was_this);
+    (silence == log_.events.end() ? log_.events.emplace_back() : *silence) = pause;
+    has_changed = true;
   }
-  return log_.events.size() > known;
+  return has_changed;
 }
 
 bool EventLog::awake(Duration now) {
@@ -97,7 +114,7 @@ void EventLog::note_time(Duration now) {
 
 void EventLog::open_event(const std::string& node, Duration since) {
   open_events_[node] = log_.events.size();
-  log_.events.push_back({.at_s = to_seconds(since), .node = node, .what = "unreachable"});
+  log_.events.push_back({.at_s = to_seconds(since), .node = node, .what = kUnreachable});
 }
 
 std::string nodes_json(std::span<const NodeState> nodes) {

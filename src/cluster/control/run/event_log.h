@@ -18,8 +18,8 @@ class EventLog {
   // As RunLog::add.
   bool recorded(std::span<const Fault> faults, const FaultRecord& record);
   void changed(const NodeState& before, const NodeState& after, Duration now);
-  // Logs as pauses those that are new, unless an event of the node covers them. Returns whether the
-  // log has changed.
+  // Logs as pauses those that are new, unless an event of the node covers them. One that explains a
+  // silence takes its place. Returns whether the log has changed.
   bool stood_still(const std::string& node, std::span<const Standstill> standstills);
   // To be called several times a second. A link that timed out while the operator itself stood
   // still says nothing of its node, unless it stays closed. Returns whether the log has changed.

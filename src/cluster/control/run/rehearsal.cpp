@@ -380,6 +380,7 @@ class Rehearsal {
   RunLog log() const {
     RunLog log = events_.log();
     log.kernel = kernel_name();
+    log.was_cut_short = is_cut_short();
     return log;
   }
 

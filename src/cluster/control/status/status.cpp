@@ -166,8 +166,9 @@ StatusMonitor::StatusMonitor(Network& network, const Layout& layout, Changed cha
   for (NodeState& state : nodes_) {
     const auto opened = [this, node = links_.size()] { send_order(node); };
     const auto received = [this, &state](std::string_view message) { hear(state, message); };
-    const auto closed = [this, &state] {
+    const auto closed = [this, &state, node = links_.size()] {
       NodeState now = state;
+      now.silence = links_[node]->last_silence();
       now.reachable = false;
       update(state, now);
     };

@@ -62,6 +62,7 @@ struct NodeState {
   TrialResult trial;
   std::optional<Resources> resources;
   bool is_struck = false;  // By its supervisor's word, if that was asked.
+  Duration silence{};      // Before its link last closed.
 };
 
 inline constexpr const char* kMisled =

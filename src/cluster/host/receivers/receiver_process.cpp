@@ -129,6 +129,7 @@ Duration ReceiverProcess::enter_outcomes(Batch& batch, const Turn& turn) const {
                                 : table_.result(turn.segment, place).value_or(PhoneResult{});
     result.outcome.absent = absence;
     batch.outcomes[share_.seat_at(place)] = result.outcome;
+    if (failed) batch.crashed_seats.add(Range::only(share_.seat_at(place)));
     if (result.outcome.layer == 0) continue;
     longest = std::max(longest, result.decode_time);
     batch.decode_times.add(result.decode_time);

@@ -99,6 +99,19 @@ TEST_F(Operator, TellsADeathFromASilence) {
   EXPECT_EQ(log.node_restarts, 1);
 }
 
+TEST_F(Operator, DatesASilenceByTheLastWordAndThenByTheHostsOwnAccount) {
+  for (const char* host : {"host-1", "host-2"}) {
+    state(host).silence = 3s;
+    sees(host, false, 1, 14s);
+    sees(host, true, 1, 17s);
+  }
+  EXPECT_TRUE(events.stood_still("host-1", std::vector<Standstill>{{11500ms, 16500ms}}));
+  EXPECT_TRUE(events.stood_still("host-2", std::vector<Standstill>{{14s, 14500ms}}));
+  EXPECT_EQ(events.log().events, (std::vector<NodeEvent>{{11.5, "host-1", "pause", 5},
+                                                         {11, "host-2", "unreachable", 6},
+                                                         {14, "host-2", "pause", 0.5}}));
+}
+
 TEST_F(Operator, BlamesNoNodeForItsOwnStandstill) {
   events.awake(2s);
   for (const char* node : {"host-1", "host-2", "tower-1"}) sees(node, false, 1, 18s);

@@ -139,6 +139,7 @@ TEST_F(ReceiverPoolTest, AReceiverThatAbortsHasFailedAndIsNotAbsent) {
   end_receiver_1(SIGABRT);
   EXPECT_THAT(pool->obstacle(), HasSubstr("receiver 2 ended by signal 6"));
   expect_outcomes(but_for_receiver_1([](Outcome& one) { one = {0, Cause::kFailed}; }));
+  EXPECT_TRUE(batch.crashed_seats.contains(1) && !batch.crashed_seats.contains(0));
 
   await_ready();
   EXPECT_EQ(pool->obstacle(), "");
