@@ -22,20 +22,21 @@ class LaneTest : public testing::Test {
 
   // To the kernel's locks, a thread with its own descriptors is another process.
   template <typename Deed>
-  auto as_another(std::uint32_t number, Deed deed) const {
+  auto as_another(std::uint32_t number, Deed deed) {
+    const int own = copies.emplace_back(dup(lanes.get())).get();
     return std::async(std::launch::async, [=, this] {
       EXPECT_EQ(unshare(CLONE_FILES), 0);
-      WaveLane lane = open(number);
+      WaveLane lane(Descriptor(own), number, scenario.times());
       return deed(lane);
     });
   }
 
-  bool is_free(std::uint32_t number, Instant at) const {
+  bool is_free(std::uint32_t number, Instant at) {
     return as_another(number, [at](WaveLane& lane) { return lane.enter(0, at); }).get();
   }
 
   // Returns once that one sleeps in lane 0, which it would do for minutes.
-  std::future<bool> queue_up(std::uint32_t segment) const {
+  std::future<bool> queue_up(std::uint32_t segment) {
     std::atomic<pid_t> thread = 0;
     std::future<bool> entered = as_another(0, [&thread, segment, this](WaveLane& lane) {
       EXPECT_FALSE(lane.enter(segment, now));
@@ -48,6 +49,7 @@ class LaneTest : public testing::Test {
 
   Scenario scenario{.deadline_ms = 3'600'000, .spread_ms = 3'599'950};
   const Descriptor lanes = make_lanes(2);
+  std::vector<Descriptor> copies;  // ThreadSanitizer takes equal numbers for one descriptor.
   const Instant now{100h};
 };
 
