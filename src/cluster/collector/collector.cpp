@@ -62,6 +62,7 @@ class Collector final : public Role {
     roll_.emplace(context_);
     serve(kGiveService, &Collector::accept_giver);
     serve(kSupervisorService, &Collector::accept_supervisor);
+    serve(kStopService, &Collector::accept_stop);
     serve(kTakeService, &Collector::accept_taker);
     serve(kWitnessService, &Collector::accept_witness);
     for (const Node& node : context_.layout.with_role(RoleKind::kCollector)) {
@@ -96,6 +97,12 @@ class Collector final : public Role {
       return turn_away(*link);
     }
     supervisors_.push_back(take_from(kSupervisorWriter, std::move(link)));
+  }
+
+  // `stop` records a run's end for towers that cannot.
+  void accept_stop(std::unique_ptr<Link> link) {
+    if (link->peer() != kOperator) return turn_away(*link);
+    supervisors_.push_back(take_from(kFirstTowerWriter, std::move(link)));
   }
 
   std::unique_ptr<Taker> take_from(std::uint32_t writer, std::unique_ptr<Link> link) {

@@ -15,6 +15,7 @@ inline constexpr const char* kGiveService = "reports/give";
 inline constexpr const char* kTakeService = "reports/take";
 inline constexpr const char* kWitnessService = "reports/witness";
 inline constexpr const char* kSupervisorService = "reports/supervisor";
+inline constexpr const char* kStopService = "reports/stop";
 
 struct Offer {
   Inventory held;

@@ -14,6 +14,8 @@ class TimeWitness {
         links_(context, run_),
         beats_(context.loop.every(kBeat, [this] { links_.tend(BootClock::now()); })) {}
 
+  const KnownRun& run() const { return run_; }
+
  private:
   KnownRun run_;
   TimeLinks links_;

@@ -58,7 +58,7 @@ class Tower : public Role {
                       .serial = run_.in_doubt() ? 0 : run_.serial(),
                       .highest_serial = highest_serial_,
                       .on_air = run_.under_way(now) || is_finding_the_time(now),
-                      .run_on_air = run_on_air(now),
+                      .run_on_air = run_.on_air(now),
                       .stopped = run_.fixed() && run_.fixed()->settings.blank};
     if (now - watcher_.heard_at() >= kLinkTimeout) {
       status.trouble = "it does not hear the store";
@@ -70,13 +70,6 @@ class Tower : public Role {
   }
 
  private:
-  std::optional<RunOnAir> run_on_air(Instant now) const {
-    if (!run_.under_way(now)) return std::nullopt;
-    const Scenario& scenario = run_.fixed()->settings.scenario;
-    return RunOnAir{scenario.name, run_.fixed()->schedule.segment_of(run_.oldest_useful(now)),
-                    scenario.segments};
-  }
-
   bool is_finding_the_time(Instant now) const {
     return run_.fixed() && !run_.clock() && restored_ == run_.id() && now - started_ < kLead;
   }

@@ -3,8 +3,9 @@
 import signal
 import time
 
-from cases.harness.case import conclude, enter_namespaces, need, wait_for
+from cases.harness.case import CONTROL, conclude, enter_namespaces, need, wait_for
 from cases.harness.cluster import (
+    FORTY_PHONES,
     FOUR_PHONES,
     STORES,
     TOWERS,
@@ -12,6 +13,7 @@ from cases.harness.cluster import (
     cluster_with_far,
     dropping,
     far_machine,
+    small_cluster,
 )
 from cases.harness.commands import faults, rows
 from cases.harness.processes import children
@@ -152,3 +154,18 @@ def test_a_stopped_run_has_no_rows_after_its_end():
     segments = {row.segment for row in rows(run.out)}
     need(segments, "the run has no rows")
     conclude(max(segments) <= last, f"stopped by segment {last:.0f}, with rows to {max(segments)}")
+
+
+@fault_case("V70")
+def test_a_fault_after_the_last_deadline_does_not_count_as_tried():
+    """The last deadline is at 5 s, but `run` waits until 9 s for a host that is down.
+
+    With --control, the host is back at once.
+    """
+    cluster = small_cluster(2, FORTY_PHONES).start().serving()
+    late = [(8, "kill", tower, 1) for tower in TOWERS]
+    struck = faults((2.5, "kill", "host-2", 0.1 if CONTROL else 6.5), *late)
+    run = cluster.run("drill", "--segments=4", struck)
+    headline = run.result()["headline"]
+    need("too early for 2 faults" in run.said, "the faults are not after the end")
+    conclude("2 faults were not tried" in headline, headline)

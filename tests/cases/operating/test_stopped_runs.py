@@ -1,10 +1,11 @@
-"""A run that was stopped stays off the air."""
+"""What becomes of a run that is stopped."""
 
+import signal
 import time
 
-from cases.harness.case import CONTROL, conclude, wait_for
-from cases.harness.cluster import FOUR_PHONES, STORES, TOWERS, small_cluster
-from cases.harness.commands import call
+from cases.harness.case import CONTROL, conclude, need, wait_for
+from cases.harness.cluster import FORTY_PHONES, FOUR_PHONES, STORES, TOWERS, small_cluster
+from cases.harness.commands import as_json, call, faults, rows, run_id, summary
 from cases.harness.shim import shim
 from cases.marks import fault_case
 
@@ -30,3 +31,82 @@ def test_a_stopped_run_does_not_return_when_the_towers_start_before_the_store():
 
     returned = is_stopped and wait_for(lambda: aired() > 0, 5)
     conclude(not returned, f"{aired():.0f} slots aired after `stop`")
+
+
+@fault_case("V71")
+def test_a_machine_that_wakes_after_the_run_neither_strikes_nor_spoils_it():
+    """A member's machine stands still from just before its fault until the run is over.
+
+    With --control it does not, and `stop` lifts the same fault after the run.
+    """
+    cluster = small_cluster(2, FORTY_PHONES).start().serving()
+    run = cluster.run("drill", "--segments=6", faults((1, "kill", "store-3", 60))).on_air()
+    run.at(0.5)
+    if not CONTROL:
+        cluster.signal(signal.SIGSTOP, "store-3")
+    need(run.result()["verdict"] == "kept", run.json["headline"])
+    time.sleep(1)
+    cluster.signal(signal.SIGCONT, "store-3")
+    time.sleep(1)
+    need(call("stop", cluster.path).returncode == 0, "stop failed")
+    later = cluster.fetch("drill").json
+    conclude(later["verdict"] == "kept", f"{later['verdict']}: {later['reasons']}")
+
+
+@fault_case("V72")
+def test_no_fault_strikes_after_a_stop_that_follows_the_last_block():
+    """`run` still waits for a host that has lost its disk.
+
+    With --control the run is longer, so `stop` finds it on air.
+    """
+    cluster = small_cluster(2, FORTY_PHONES).start().serving()
+    struck = faults(*[(10, "kill", tower, 60) for tower in TOWERS])
+    run = cluster.run("drill", f"--segments={30 if CONTROL else 4}", struck).on_air()
+    run.at(3.5)
+    cluster.kill("host-2")
+    cluster.wipe("host-2")
+    cluster.start()
+    run.at(6)
+    need(call("stop", cluster.path).returncode == 0, "stop failed")
+    need(time.monotonic() < run.zero + 10, "stop was slow")
+    run.at(13)
+    dead = [tower for tower in TOWERS if cluster.metric(tower, "ready") is None]
+    conclude(not dead, f"killed after `stop`: {dead}; the status of `run` is {run.status}")
+
+
+@fault_case("V73")
+def test_a_run_that_is_stopped_while_both_towers_are_dead_ends():
+    """With --control, one tower lives."""
+    cluster = small_cluster(2, FORTY_PHONES).start().serving()
+    run = cluster.run("match", "--segments=16", "--wait=8").on_air()
+    run.at(2.5)
+    cluster.kill(*TOWERS[: 1 if CONTROL else 2])
+    need(as_json("stop", cluster.path).get("stopped") == run_id("match"), "stop failed")
+    stopped_s = time.monotonic() - run.zero
+    need(stopped_s < 12, "stop was slow")
+    run.at(17)
+    cluster.start()
+    run.wait()
+    time.sleep(2)
+    verdict = cluster.fetch("match", "--wait=2").json
+    last = max(row.segment for row in rows(run.out))
+    conclude(
+        verdict["verdict"] == "incomplete" and last <= stopped_s + 1,
+        f"stopped by {stopped_s:.0f} s, with rows to segment {last}: {summary(verdict)}",
+    )
+
+
+@fault_case("V74")
+def test_towers_that_stop_wakes_after_the_last_deadline_still_confirm_the_decodes():
+    """Both die once they have sent every slot. With --control, the faults end by themselves."""
+    cluster = small_cluster(2, FORTY_PHONES).start().serving()
+    struck = faults(*[(4.5, "kill", tower, 8 if CONTROL else 60) for tower in TOWERS])
+    run = cluster.run("drill", "--segments=5", struck).on_air()
+    run.at(7)
+    if not CONTROL:
+        need(call("stop", cluster.path).returncode == 0, "stop failed")
+    run.wait()
+    run.at(15)
+    time.sleep(2)
+    verdict = cluster.fetch("drill", "--wait=8").json
+    conclude(verdict["verdict"] == "kept", f"{verdict['verdict']}: {verdict['reasons']}")

@@ -20,6 +20,7 @@ Drill::Drill(Loop& loop, const RunSettings& settings, const RehearsalOptions& op
   for (std::uint32_t index = 0; index < settings.scenario.faults.size(); ++index) {
     const Fault& fault = settings.scenario.faults[index];
     const Duration at = from_seconds(fault.at_s);
+    if (at >= last_deadline_) continue;
     // No stall that a link outlives can hold up both this and the order.
     timers_.push_back(loop.after(at - 2 * kLinkTimeout - run_time(),
                                  [this, &fault] { send_(fault.node, run_time(), std::nullopt); }));
@@ -34,17 +35,16 @@ void Drill::order(std::uint32_t index) {
   if (std::ranges::count(settings_.left_out, fault.node, host_name) > 0) {
     return announce(fault, " did not happen: the run started without that host");
   }
-  if (now > from_seconds(fault.at_s) + kLinkTimeout) {
+  if (now > from_seconds(fault.at_s) + kLinkTimeout || now >= last_deadline_) {
     return announce(fault, " did not happen: this command stood still at that time");
   }
   const auto time_to = [now](Duration end) { return std::max(end - now, Duration::zero()); };
-  const Duration last_deadline = scenario.deadline_of(scenario.segments - 1);
   const Strike strike{.index = index,
                       .kind = fault.kind,
                       .length = from_seconds(std::min(
-                          fault.for_s, to_seconds(time_to(last_deadline + options_.patience)))),
+                          fault.for_s, to_seconds(time_to(last_deadline_ + options_.patience)))),
                       .to_last_block = time_to(scenario.times().block_end(scenario.segments - 1)),
-                      .to_last_deadline = time_to(last_deadline)};
+                      .to_last_deadline = time_to(last_deadline_)};
   unanswered_[index] = loop_.after(kLinkTimeout, [this, index] {
     announce(settings_.scenario.faults[index],
              " may not have happened: no supervisor has answered");

@@ -44,6 +44,7 @@ class Drill {
   const RehearsalOptions& options_;
   EventLog& events_;
   const Instant start_;
+  const Duration last_deadline_ = settings_.scenario.deadline_of(settings_.scenario.segments - 1);
   const Send send_;
   std::vector<Subscription> timers_;
   std::map<std::uint32_t, Subscription> unanswered_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "cluster/collector/roll_call.h"
 #include "cluster/control/run/air_watch.h"
@@ -356,12 +357,19 @@ class Rehearsal {
     }
   }
 
+  void give_way(bool is_stopped) {
+    if (std::exchange(replaced_, true)) return;
+    stopped_ = is_stopped;
+    if (drill_) drill_->call_off();
+  }
+
+  // No tower tells of a `stop` if both are dead, or after the last block.
+  void look_for_a_stop() {
+    if (supervisors_ && supervisors_->is_stopped()) give_way(/*is_stopped=*/true);
+  }
+
   void saw(const NodeState& before, const NodeState& after) {
-    if (!replaced_ && serial_ && after.status.serial > *serial_) {
-      replaced_ = true;
-      stopped_ = after.status.stopped;
-      if (drill_) drill_->call_off();
-    }
+    if (serial_ && after.status.serial > *serial_) give_way(after.status.stopped);
     // Until the start is fixed, an obstacle ends the run instead.
     if (start_ && is_tower_newly_hindered(before, after, run_.settings().id)) {
       options_.announce(fmt::format("{}: {}.", after.node.name(), after.status.obstacle));
@@ -394,6 +402,7 @@ class Rehearsal {
   Loop loop_;
   const StopRequest stop_{loop_};
   const Subscription disk_checks_ = loop_.every(kDiskCheckPeriod, [this] { refuse_full_disk(); });
+  const Subscription stop_checks_ = loop_.every(kBeat, [this] { look_for_a_stop(); });
   Network network_;
   // Links are dialled in this order, so a node that is ready has had its turn for the others.
   const std::unique_ptr<SupervisorLinks> supervisors_;

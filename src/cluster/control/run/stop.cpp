@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <limits>
 
+#include "cluster/collector/messages.h"
+#include "cluster/collector/reporter.h"
 #include "cluster/control/status/readiness.h"
+#include "cluster/control/supervisor/courier.h"
 #include "cluster/control/supervisor/supervisor.h"
 #include "cluster/store/store_client.h"
 #include "os/random_id.h"
@@ -32,6 +35,7 @@ class Stop {
         patience_(patience),
         network_(loop_, cluster.keys_of(kOperator)),
         monitor_(network_, {.nodes = cluster.layout().with_role(RoleKind::kTower)}),
+        members_(network_, {.nodes = cluster.layout().with_role(RoleKind::kStore)}),
         supervisors_(network_, cluster.layout()) {}
 
   std::optional<RunId> carry_out() {
@@ -42,6 +46,7 @@ class Stop {
 
     supervisors_.stop_faults();
     if (hears_both && on_air == nullptr) {
+      supervisors_.claim(serial_at_towers());
       await_supervisors();
       // An earlier attempt may have left this undone.
       await_towers(std::numeric_limits<std::uint64_t>::max(), [](const NodeState& tower) {
@@ -61,9 +66,31 @@ class Stop {
   }
 
  private:
-  std::uint64_t store_blank_run() {
+  std::uint64_t serial_at_towers() const {
     std::uint64_t serial = 0;
     for (const NodeState& tower : towers_) serial = std::max(serial, tower.status.highest_serial);
+    return serial;
+  }
+
+  // In a tower's place, which would date the end by its own return.
+  void record_the_end(RunId run) {
+    std::optional<std::uint32_t> before;
+    for (const NodeState& member : members_.nodes()) {
+      if (const auto& aired = member.status.run_on_air) {
+        before = std::max(before.value_or(0), aired->segment + 1);
+      }
+    }
+    if (!before) return;
+    const Incarnation record{.run = run,
+                             .host = kFirstTowerWriter,
+                             .id = random_id(),
+                             .mark = Incarnation::Mark{.ended_before = before}};
+    const Courier courier(network_, cluster_.layout(), kStopService, {seal(record)});
+    loop_.run_until([&] { return courier.receipts() >= kCopiesToAcknowledge; }, kTimeToAnswer);
+  }
+
+  std::uint64_t store_blank_run() {
+    std::uint64_t serial = serial_at_towers();
     const bool hears_a_tower = std::ranges::any_of(towers_, &NodeState::reachable);
     StoreClient store(cluster_.layout(), cluster_.keys_of(kOperator));
     const auto job = [&] {
@@ -78,6 +105,7 @@ class Stop {
     Worker worker(loop_);
     worker.submit(job, [&] { stored = true; });
     while (!loop_.run_until([&] { return stored; }, patience_)) continue;
+    if (stopped_ && std::ranges::none_of(towers_, &NodeState::reachable)) record_the_end(*stopped_);
     return serial;
   }
 
@@ -111,6 +139,7 @@ class Stop {
   Network network_;
   StatusMonitor monitor_;
   const std::vector<NodeState>& towers_ = monitor_.nodes();
+  StatusMonitor members_;
   SupervisorLinks supervisors_;
   std::optional<RunId> stopped_;
 };

@@ -62,28 +62,32 @@ void FaultOrders::obey(const std::weak_ptr<Link>& sender, std::string_view messa
   owner_ = sender;
   if (std::exchange(serial_, order.serial()) < order.serial()) {
     clock_.reset();
+    is_stopped_ = false;
     // The earlier run's towers may not hear of this one, and play on.
     if (node_.is_struck()) {
       confess();
       lift();
     }
   }
-  if (order.run() == 0) return;
+  is_stopped_ = is_stopped_ || order.stops();
+  if (order.run() == 0 || is_stopped_) return;
   // An order may have been long on its way, which an earlier one then shows.
   const Instant now = BootClock::now();
   const Duration sent_at(order.sent_at_ns());
   const Duration time = clock_ ? std::max(sent_at, clock_->at_least(now)) : sent_at;
   clock_ = RunClock{now - time, now - time, now};
-  if (!is_fault(order)) return;
+  const Duration on_its_way = time - sent_at;
+  if (!is_fault(order) || on_its_way >= bounded(order.seconds_on_air())) return;
   if (recorder_.run() != order.run()) {
     confession_.reset();
     has_lifted_ = false;
   }
-  last_deadline_ = now + bounded(order.seconds_on_air());
+  last_deadline_ = now + bounded(order.seconds_on_air()) - on_its_way;
   node_.strike(static_cast<FaultKind>(order.kind()), bounded(order.seconds()));
   if (!follower_) follower_.emplace(loop_, network_, layout_, nullptr);
   recorder_.struck(order.run(), {time, order.index()},
-                   bounded(std::min(order.seconds(), order.seconds_of_blocks())));
+                   std::clamp(bounded(order.seconds_of_blocks()) - on_its_way, Duration::zero(),
+                              bounded(order.seconds())));
 }
 
 void FaultOrders::review() {
@@ -126,6 +130,7 @@ void FaultOrders::tell_state() {
   state.set_serial(serial_);
   state.set_is_struck(node_.is_struck());
   state.set_is_held(node_.is_struck() && is_there(owner_));
+  state.set_is_stopped(is_stopped_);
   state.set_run(recorder_.run());
   for (const FaultRecord& record : recorder_.records()) {
     wire::SupervisorState::Fault& fault = *state.add_faults();

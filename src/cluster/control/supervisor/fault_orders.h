@@ -45,6 +45,7 @@ class FaultOrders {
   const Node& self_;
   SupervisedNode& node_;
   std::uint64_t serial_ = 0;
+  bool is_stopped_ = false;        // `stop` has claimed that serial.
   std::optional<RunClock> clock_;  // That run's. Only its lower bound is known.
   std::weak_ptr<Link> owner_;      // That run's operator.
   std::weak_ptr<Link> suitor_;     // The last run that asked with no serial...

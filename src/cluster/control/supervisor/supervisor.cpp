@@ -135,7 +135,7 @@ SupervisorLinks::SupervisorLinks(Network& network, const Layout& layout) {
 void SupervisorLinks::hear(Supervisor& supervisor, std::string_view message) {
   wire::SupervisorState state;
   if (!state.ParseFromArray(message.data(), message.size())) return;
-  supervisor.state = {state.serial(), state.is_struck(), state.is_held()};
+  supervisor.state = {state.serial(), state.is_struck(), state.is_held(), state.is_stopped()};
   if (state.is_struck()) struck_.insert(supervisor.link->peer());
   if (!recorded_ || state.run() != run_) return;
   for (const wire::SupervisorState::Fault& fault : state.faults()) {
@@ -151,6 +151,13 @@ std::size_t SupervisorLinks::unheard() const {
 bool SupervisorLinks::is_held(const Node& node) const {
   const std::optional<State>& state = supervisors_.at(node.name()).state;
   return state && state->is_held;
+}
+
+bool SupervisorLinks::is_stopped() const {
+  return serial_ > kNoSerial && std::ranges::any_of(supervisors_, [this](const auto& entry) {
+           const auto& [role, state, link] = entry.second;
+           return role != RoleKind::kHost && state && state->is_stopped && state->serial >= serial_;
+         });
 }
 
 std::optional<std::string> SupervisorLinks::yet_to_obey() const {

@@ -58,6 +58,8 @@ class SupervisorLinks {
   void stop_faults();
   // From now on they take faults for the run with this serial, and for no earlier one.
   void claim(std::uint64_t serial);
+  // Whether `stop` has come since the claim. A host's word for that does not count.
+  bool is_stopped() const;
   // The node of one within reach that still has a fault, or has not answered the claim.
   std::optional<std::string> yet_to_obey() const;
 
@@ -71,6 +73,7 @@ class SupervisorLinks {
     std::uint64_t serial;
     bool is_struck;
     bool is_held;
+    bool is_stopped;
   };
   struct Supervisor {
     RoleKind role = RoleKind::kHost;

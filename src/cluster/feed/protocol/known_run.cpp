@@ -34,6 +34,13 @@ bool KnownRun::under_way(Instant now) const {
   return clock() && oldest_useful(now) < fixed_->schedule.end();
 }
 
+std::optional<RunOnAir> KnownRun::on_air(Instant now) const {
+  if (!under_way(now)) return std::nullopt;
+  const Scenario& scenario = fixed_->settings.scenario;
+  return RunOnAir{scenario.name, fixed_->schedule.segment_of(oldest_useful(now)),
+                  scenario.segments};
+}
+
 bool KnownRun::needs_seconding(Instant now) const {
   if (!clock() || estimate_.operators_reading(now)) return false;
   const Scenario& scenario = fixed_->settings.scenario;

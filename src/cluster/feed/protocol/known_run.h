@@ -49,6 +49,7 @@ class KnownRun {
   SlotNumber oldest_useful(Instant now) const;
   // The time is known, and the last block has not ended.
   bool under_way(Instant now) const;
+  std::optional<RunOnAir> on_air(Instant now) const;
 
   // Takes the settings if their serial is higher, and forgets the old run's time. It is for towers,
   // and for what the store gave them: they sign it.

@@ -57,7 +57,8 @@ class Member : public Role {
     return {.ready = serving_,
             .obstacle = obstacle_,
             .trouble = waits ? "it waits for the other members" : obstacle_,
-            .is_deaf = waits};
+            .is_deaf = waits,
+            .run_on_air = time_witness_.run().on_air(BootClock::now())};
   }
 
  private:

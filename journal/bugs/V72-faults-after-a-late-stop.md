@@ -1,0 +1,25 @@
+# V72: After the last block, `stop` does not end `run` or its faults
+
+Status: fixed
+Found by: an independent tester, a model.
+
+## How it showed
+
+`run` waited for a host that had lost its disk. `stop` exited 0, and `run` killed both towers 4 s later.
+
+## Cause
+
+With nothing on air, `stop` claimed no serial, and only towers told `run` of a stop.
+
+## Fix
+
+`stop` then claims the towers' serial. A supervisor takes no more orders for a serial that `stop` has claimed, and tells `run` so.
+`run` does not take a host's word for it: see T314.
+
+## Cost
+
+A `stop` also ends a `run` that has stored its settings but is not yet on air.
+
+## Test
+
+`tests/cases`, case V72.
