@@ -75,6 +75,15 @@ double frame_rate_of(const nlohmann::json& stream) {
   return kUsual;
 }
 
+// By its determinant. Each row of the matrix is a label and three numbers.
+bool mirrors(const std::string& matrix) {
+  std::istringstream cells(matrix);
+  std::string other;
+  double a = 0, b = 0, c = 0, d = 0;
+  cells >> other >> a >> b >> other >> other >> c >> d;
+  return a * d < b * c;
+}
+
 // A reader goes on past damage, and exits with 0.
 void refuse_damage(const Path& file, const std::string& reader, const std::string& errors) {
   // As the readers of MP4 and of Matroska say it.
@@ -111,7 +120,8 @@ VideoTrack probe_video(const Path& file) {
   const MemoryFile answer;
   constexpr const char* kEntries =
       "stream=codec_name,width,height,sample_aspect_ratio,r_frame_rate,avg_frame_rate:"
-      "stream_side_data=rotation:packet=pts_time,size,flags:format=format_name,start_time";
+      "stream_side_data=rotation,displaymatrix:packet=pts_time,size,flags:format=format_name,start_"
+      "time";
   const std::string errors =
       run_tool("ffprobe", file,
                {.arguments = {"-select_streams", "V", "-show_entries", kEntries, "-of",
@@ -132,8 +142,10 @@ VideoTrack probe_video(const Path& file) {
                    .frames_per_s = frame_rate_of(stream)};
   track.has_square_pixels = track.width == stream.value("width", 0U);
   track.file_start_s = to_number<double>(format.value("start_time", "")).value_or(0);
-  for (const nlohmann::json& more : stream.value("side_data_list", nlohmann::json::array()))
+  for (const nlohmann::json& more : stream.value("side_data_list", nlohmann::json::array())) {
     track.degrees = more.value("rotation", track.degrees);
+    track.is_flipped |= mirrors(more.value("displaymatrix", ""));
+  }
   for (const nlohmann::json& packet : found["packets"]) {
     track.bytes += to_number<std::uint64_t>(packet.value("size", "")).value_or(0);
     track.frames.push_back({.time_s = to_number<double>(packet.value("pts_time", "")),

@@ -30,6 +30,7 @@ struct VideoTrack {
   double frames_per_s = 0;
   // By which a player turns the picture, as for a phone that was held upright.
   int degrees = 0;
+  bool is_flipped = false;  // Top to bottom, before it is turned.
   bool has_square_pixels = true;
   // When the file begins, on its frames' clock. Its sound may come before its first frame.
   double file_start_s = 0;

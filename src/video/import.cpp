@@ -143,7 +143,10 @@ std::string sizes_csv(const Video& video) {
 
 // Matroska is leaner than MP4, but FFmpeg 5 does not store in it how to turn the picture.
 std::string_view container_for(const std::vector<VideoTrack>& tracks) {
-  return std::ranges::any_of(tracks, &VideoTrack::degrees) ? kMp4 : kMatroska;
+  return std::ranges::any_of(tracks, &VideoTrack::degrees) ||
+                 std::ranges::any_of(tracks, &VideoTrack::is_flipped)
+             ? kMp4
+             : kMatroska;
 }
 
 void cut_tracks(const std::vector<VideoTrack>& tracks, const std::vector<SegmentStarts>& starts,
@@ -176,8 +179,10 @@ std::string_view write_pieces(const std::vector<VideoTrack>& tracks,
   if (tracks.size() == 1 && tracks.front().codec == "av1") {
     cut_tracks(tracks, starts, segment_ms, folder, kAv1LayerSuffix);
     const bool has_layers = split_pieces(folder, starts.front().size()) > 1;
-    if (plays_as_bare_obus(tracks.front())) return kAv1LayerSuffix;
-    if (has_layers) {
+    const bool is_plain = plays_as_bare_obus(tracks.front());
+    // Only a whole segment's frames show the pace.
+    if (is_plain && starts.front().size() > 1) return kAv1LayerSuffix;
+    if (is_plain || has_layers) {
       save_presentation(tracks.front(), starts.front(), folder);
       return kAv1LayerSuffix;
     }

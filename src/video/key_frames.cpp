@@ -23,6 +23,7 @@ struct EntryPoint {
   double time_s = 0;
   // How long the frame before it is shown, and at least the mean. No cut can be more exact.
   double gap_s = 0;
+  double mean_gap_s = 0;
 };
 
 // Times count from the first frame that any of the renditions shows.
@@ -32,6 +33,7 @@ struct TrackTimes {
   double first_s = 0;
   double last_s = 0;
   double frame_s = 0;
+  double busiest_second = 0;  // Its frames.
   // From the start of its file to its first frame.
   double delay_s = 0;
 
@@ -73,13 +75,18 @@ TrackTimes times_of(const VideoTrack& track) {
   TrackTimes times{.last_s = sorted.back() - sorted.front(),
                    .delay_s = sorted.front() - track.file_start_s};
   times.frame_s = times.last_s / std::max(static_cast<double>(sorted.size()) - 1, 1.0);
+  for (auto frame = sorted.begin(); frame != sorted.end(); ++frame) {
+    times.busiest_second =
+        std::max<double>(times.busiest_second,
+                         std::lower_bound(frame, sorted.end(), *frame + 1 - kRoundingS) - frame);
+  }
   if (is_trimmed(track)) return times;
   double earliest = std::numeric_limits<double>::infinity();
   for (std::size_t index = shown.size(); index-- > 0;) {
     if (track.frames[index].is_key && shown[index] <= earliest) {
       const double gap_s = index > 0 ? sorted[index] - sorted[index - 1] : 0;
       times.entries.push_back(
-          {index, shown[index] - sorted.front(), std::max(gap_s, times.frame_s)});
+          {index, shown[index] - sorted.front(), std::max(gap_s, times.frame_s), times.frame_s});
     }
     earliest = std::min(earliest, shown[index]);
   }
@@ -167,7 +174,10 @@ class Cutting {
       const EntryPoint& first = cuts_.front().starts[segment];
       for (std::size_t track = 1; track < cuts_.size(); ++track) {
         const EntryPoint& its = cuts_[track].starts[segment];
-        if (std::abs(its.time_s - first.time_s) <= slack_between(first, its, segment_s_)) continue;
+        // A still picture is one long frame, and excuses no jump between renditions.
+        const double slack_s = std::min(slack_between(first, its, segment_s_),
+                                        std::max(first.mean_gap_s, its.mean_gap_s) + kRoundingS);
+        if (std::abs(its.time_s - first.time_s) <= slack_s) continue;
         return fmt::format("segment {} would begin at {:g} s in {}, but at {:g} s in {}.", segment,
                            first.time_s, tracks_.front().file.string(), its.time_s,
                            tracks_[track].file.string());
@@ -181,7 +191,7 @@ class Cutting {
     double segment = 0;
     for (const EntryPoint& start : cuts_[track].starts) {
       const double late_s = start.time_s - segment++ * segment_s_;
-      if (late_s < -kRoundingS || late_s > start.gap_s) return false;
+      if (late_s < -kRoundingS || late_s > start.mean_gap_s) return false;
     }
     return cuts_[track].are_all;
   }
@@ -253,15 +263,17 @@ std::string mending_command(const VideoTrack& track, const TrackTimes& times, do
           ? fmt::format("trim={:.6f}:{:.6f},", times.delay_s - times.frame_s / 2 + kRoundingS,
                         times.delay_s + times.length_s() - times.first_s - kRoundingS)
           : "";
+  // The stated rate may be that of the first frames alone.
+  const double rate =
+      times.busiest_second > track.frames_per_s + 1 ? times.busiest_second : track.frames_per_s;
   // Filters that were built anew for another size of picture would begin again at time 0.
   return fmt::format(
       "ffmpeg -reinit_filter 0 -i {} -map 0:V:0 "
       "-vf 'scale,{}setpts={},fps={:.9g}:start_time=0,pad=ceil(iw/2)*2:ceil(ih/2)*2' "
       "-c:v libx264 -b:v {:.0f}k -forced-idr 1 -force_key_frames 'expr:gte(t+0.0001,n_forced*{})' "
       "{}",
-      in_single_quotes(file), trim, clock, std::max(track.frames_per_s, 1 / segment_s),
-      std::ceil(kbps), segment_s,
-      in_single_quotes(file.parent_path() / (name.string() + "-keyed.mp4")));
+      in_single_quotes(file), trim, clock, std::max(rate, 1 / segment_s), std::ceil(kbps),
+      segment_s, in_single_quotes(file.parent_path() / (name.string() + "-keyed.mp4")));
 }
 
 }  // namespace

@@ -10,7 +10,7 @@
 
 namespace layercast::inline real_video {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Presentation, degrees, width, height, times_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Presentation, degrees, is_flipped, width, height, times_s)
 
 namespace {
 
@@ -31,8 +31,9 @@ std::string Presentation::filters(std::size_t segment) const {
                            : degrees == 90  ? "transpose=cclock"
                            : degrees == -90 ? "transpose=clock"
                                             : fmt::format("rotate={}*-PI/180", degrees);
-  return fmt::format("settb=AVTB,setpts='{}/TB',{},",
-                     time_of_frame(times_s[segment % times_s.size()]), turn);
+  return fmt::format("settb=AVTB,setpts='{}/TB',{}{},",
+                     time_of_frame(times_s[segment % times_s.size()]), is_flipped ? "vflip," : "",
+                     turn);
 }
 
 bool plays_as_bare_obus(const VideoTrack& track) {
@@ -40,12 +41,12 @@ bool plays_as_bare_obus(const VideoTrack& track) {
   const auto is_uneven = [&](const CodedFrame& one, const CodedFrame& next) {
     return std::abs((*next.time_s - *one.time_s) * track.frames_per_s - 1) > 0.5;
   };
-  return track.degrees == 0 && track.has_square_pixels &&
+  return track.degrees == 0 && !track.is_flipped && track.has_square_pixels &&
          std::ranges::adjacent_find(track.frames, is_uneven) == track.frames.end();
 }
 
 void save_presentation(const VideoTrack& track, const SegmentStarts& starts, const Path& folder) {
-  Presentation shown{track.degrees, track.width, track.height};
+  Presentation shown{track.degrees, track.is_flipped, track.width, track.height};
   for (std::size_t frame = 0, first = 0; frame < track.frames.size(); ++frame) {
     if (std::ranges::binary_search(starts, frame)) {
       first = frame;

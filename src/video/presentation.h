@@ -12,6 +12,7 @@ namespace layercast::inline real_video {
 
 struct Presentation {
   int degrees = 0;
+  bool is_flipped = false;
   // In square pixels, before it is turned.
   std::uint32_t width = 0;
   std::uint32_t height = 0;

@@ -66,7 +66,7 @@ class ScreenRecorder {
     }
     words.insert(words.end(), {"-i", ffmpeg_url(input_)});
     std::string filters = shown_ ? shown_->filters(segments_) : "";
-    if (!is_last) filters += fmt::format("trim=end={}ms,", segment_ms_);
+    if (!is_last) filters += keep_within_segment();
     encode(std::move(words), filters);
   }
 
@@ -96,11 +96,19 @@ class ScreenRecorder {
  private:
   std::string rate() const { return fmt::format("{}/{}", 1000 * frames_, segment_ms_); }
 
+  // Before a late cut, a piece is longer than its segment, though not twice as long. The frames
+  // beyond share the segment's last hundredth.
+  std::string keep_within_segment() const {
+    return fmt::format("settb=AVTB,setpts='min(PTS,{0}/TB+(PTS-{0}/TB)/128)',",
+                       0.99e-3 * segment_ms_);
+  }
+
   // Each frame keeps its time within the segment, and each segment begins by the run's clock.
   void encode(std::vector<std::string> words, const std::string& own_filters) {
     const std::string piece = ffmpeg_url(folder_.file(fmt::format("{}.mp4", segments_++)));
-    const std::string filters = fmt::format(
-        "setpts=PTS-STARTPTS,{}scale=size={},setsar=1,format=yuv420p", own_filters, size_);
+    const std::string filters =
+        fmt::format("setpts=PTS-STARTPTS,{}scale=size={}:out_range=tv,setsar=1,format=yuv420p",
+                    own_filters, size_);
     words.insert(words.end(), {"-an", "-vf", filters, "-fps_mode", "passthrough"});
     words.insert(words.end(),
                  {"-enc_time_base", "1/90000", "-c:v", "libx264", "-preset", "veryfast"});

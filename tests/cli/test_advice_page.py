@@ -154,3 +154,18 @@ def test_a_small_crowd_breaks_no_more_often_than_it_says(
     options = ("--vary", f"seed=1:{seeds}:1", "--simulate", "--out", follower.directory / "b")
     points = follower.layercast.json("sweep", *follower.command[1:], *words, *options)["points"]
     assert sum(point["verdict"] == "broken" for point in points) <= 3 + 2 * risk * seeds
+
+
+def test_visitors_count_in_what_the_phones_got(follower: Follower, browser: Browser) -> None:
+    scenario = """
+        budget = 53
+        segments = 40
+        packet_bytes = 100
+        video.layer_kbps = [5, 30]
+        group = [{ name = "seats", phones = 2000, target_layer = 2, loss = 0.02 },
+                 { name = "concourse", phones = 100, target_layer = 1, loss = 0.3 }]
+        event = [{ at_s = 10, for_s = 5, group = "concourse", loss = 0.4 }]
+        move = [{ at_s = 2, for_s = 38, from = "seats", to = "concourse", share = 0.9 }]
+    """
+    assert follower.advised(scenario)
+    assert "gives up" not in browser.text(".finding")

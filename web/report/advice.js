@@ -40,7 +40,8 @@ function sacrificeSentence(report, { mean_kbps: mean = Infinity, layers_sent: se
   const calm = report.groups.map((group) => group.outside_events?.present
     ? group.outside_events : group);
   const had = report.groups.some((group) => group.outside_coverage) ? report.mean_kbps
-    : d3.sum(report.groups.map(({ phones }, at) => phones * calm[at].mean_kbps)) / report.phones;
+    : d3.sum(report.groups.map(({ present }, at) => present * calm[at].mean_kbps)) /
+      d3.sum(report.groups.map(({ present }) => present));
   if (dropped.length === 0 && mean >= (1 - NOTICED_FALL) * had) return "";
   return element("strong", "It gives up video: ",
     dropped.length === 0 ? "" : `${rung}${dropped.length > 1 ? "s" : ""} ` +
