@@ -3,16 +3,9 @@
 The [known issues](../docs/known-issues.md) have the open bugs that a test shows. These have no test yet. Most come from reading, so reproduce
 each first. Where a fix left something over, the end of its file says what.
 
-## Lost data
-
-- Left over from [C21](bugs/C21-older-run-breaks-the-chain.md)
-
 ## A false `kept`
 
-- [KA2](bugs/KA2-host-behind-silent-relays.md): A host that is still fed can count as `gone`
-- [KA3](bugs/KA3-one-collector-stalls.md): A failed feed passes for a cut while the only collector in reach stalls
-- Left over from [B320](bugs/B320-separate-freezes.md),
-  [J209](bugs/J209-crash-dated-early.md), [S461](bugs/S461-crashed-supervisor-is-gone.md)
+- Left over from [B320](bugs/B320-separate-freezes.md)
 
 ## A plan that is too small
 
@@ -24,7 +17,6 @@ each first. Where a fix left something over, the end of its file says what.
 ## Misses that no fault explains
 
 - [KA9](bugs/KA9-whole-match-failed-isolation.md): In a whole match, hosts that nothing struck missed outcomes
-- Left over from [KA8](bugs/KA8-cut-heals-link-by-link.md)
 
 ## A false figure, or a plan that is too large
 
@@ -36,9 +28,6 @@ each first. Where a fix left something over, the end of its file says what.
 
 - [KA15](bugs/KA15-doubt-without-the-operator.md): Without the operator, the towers' faults leave decodes `in_doubt`
 - [KA16](bugs/KA16-lasting-delay-leaves-doubt.md): A lasting delay leaves decodes `in_doubt`
-- [KA17](bugs/KA17-cut-on-a-loaded-machine.md): On a loaded machine, a plain cut was `in_doubt`
-- Left over from [C50](bugs/C50-restart-on-a-lossy-network.md),
-  [T104](bugs/T104-long-pause-before-the-turn.md), [T402](bugs/T402-early-host-leaves-its-gap.md)
 
 ## Hangs and lost air time
 

@@ -39,5 +39,5 @@ A tower's record told of the collectors only as a block's last slot left. With s
 
 - The cut of a zone with all three collectors is in doubt ([S223](bugs/S223-zone-with-all-collectors.md)). It looks like a failed feed beside towers that have lost the collectors.
 - A zone with all the hosts counts against the promise. It is the towers' rack that is cut off.
-- A host that is cut from the feed and two collectors is absent for each block on whose way the third stalls for about a second. It then heard nobody who heard a tower.
+- A host that is cut from the feed and two collectors is absent for each block for whose whole way the third stalls: [KA3](bugs/KA3-one-collector-stalls.md).
 - A tower that wakes during a block's way cannot know whether the collectors ran before, and names those that answer from then on. One that starts then names none: [S224](bugs/S224-new-tower-vouches-for-collectors.md).

@@ -32,8 +32,4 @@ Nine bytes in each incarnation's record. A second crash or a later run, while th
 
 `tests/cases`, case C21. `Lineage.AnEarlierRunNeitherClosesAnUnfinishedOneNorBreaksItsChain`.
 
-## Still open, with no case
-
-- As of c1d3c1c7, by reading, and not reproduced: A gap stays unreported on a sound disk if a host crashes again while it follows an older run, or
-  dies before it hears the operator or the time. A freeze across air time is `incomplete`.
-- Fix (not tried): Keep a lineage for each run on disk. Turn gaps that no batch can fill into `in_doubt`, as S481 does.
+The second crash is [V10](V10-killed-again-while-astray.md).

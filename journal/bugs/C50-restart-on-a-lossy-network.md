@@ -34,14 +34,10 @@ in which a host exchanges about ten messages in turn. [The design](../dialling.m
 
 ## Cost
 
-The timer of 10 ms takes Linux 6.15, as the store's does. On an older kernel a lost message still costs 200 ms, though no longer twice that the next time. That was not tried.
+The timer of 10 ms takes Linux 6.15, as the store's does. On an older kernel a lost message still costs 200 ms, though no longer twice that the next time.
 
 ## Test
 
 `tests/cases`, case C50, which depends on chance. `Dials.DoNotWaitForTheKernelToRepeatALostSyn`.
 
-## Still open, with no case
-
-- As of c1d3c1c7, by reading, and not reproduced: Under 18% loss, a host's restart can leave the run `incomplete` before Linux 6.15. Debian 12 and 13
-  both have older kernels, and none was tried. Its unreported gaps were never traced. It weakens D29.
-- Fix (not tried): Repeat the first exchanges over UDP, or race whole handshakes. Test with the option turned off.
+An older kernel is [V12](V12-lossy-restart-on-an-older-kernel.md).

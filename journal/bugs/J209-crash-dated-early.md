@@ -30,9 +30,9 @@ One more thread in each tower and host. A parent syncs once for each child and s
 
 `tests/cases`, case J209. `ChildProgress.OutlastsTheParentAndNoWrongBitMakesItSayMore`.
 
-## Still open, with no case
+## The window that is left
 
-- As of c1d3c1c7, by reading, and not reproduced: A miss counts as `down` if the host dies within 50 ms and a write of it. So does about a second, if
-  a cut, a rewound disk and the death of all parents coincide.
-- Fix (not tried): Some window must remain, but it need not be excused. Doubt the one segment whose turn may have ended in it, at least for a host
-  that was already missing.
+It hides no miss by preference: a death in it makes the segment `down` whether or not the phones had decoded it. And it leaves what a death just before the turn's end does,
+which must be `down`. To doubt it would put a segment in doubt at every kill, since some phone of a crowd misses in nearly each.
+
+A cut together with a rewound disk widens it: see [V9](V9-rewound-to-the-start-of-a-cut.md).

@@ -1,6 +1,6 @@
 # J212: A kill for lack of memory passes for a loss of power if the machine reboots before the node starts
 
-Status: open
+Status: fixed
 Found by: a fixer of the verdict, who is a model, from a limit that the manual admitted.
 
 ## How it showed
@@ -13,7 +13,11 @@ The process gets no notice of its death, and the kernel's count ends with the bo
 
 ## Fix
 
-None is possible for a program that has only its own processes, disk and links. Take two histories that are the same until an instant t:
+A host looks at its memory every 0.9 s, and syncs into `progress` whether under a tenth is free. If a reboot has taken the kernel's count, a death after such a look is `in_doubt`.
+A crowd that is too large for the memory is refused before air time.
+
+What is left is an allocation that takes over a tenth of the memory between two looks. That counts as a crash from outside, so the gap is `down`.
+No program that has only its own processes, disk and links can tell it from one. Take two histories that are the same until an instant t:
 
 | | At t | Then | Needs |
 |---|---|---|---|
@@ -46,12 +50,11 @@ needs somebody to collect it, and writes to a data directory that it has no clai
 | Doubt every gap that spans a reboot | It is sound, but makes B `incomplete`. The third promise says that a host which loses power affects only itself, and every schedule with such a fault demands `down`. |
 | Peers note that the links were closed, and did not fall silent | An orderly reboot closes them too |
 | Read the last boot's kernel log | It needs rights, and a log that persists |
-| Note beforehand that memory is short | One allocation can take the rest, and a machine that is merely full would put each loss of power in doubt |
 
 ## Cost
 
-None.
+A loss of power is in doubt on a machine that is merely full.
 
 ## Test
 
-`tests/cases`, case J212, which is expected to fail.
+`tests/cases`, case J212. It had history A with no shortage beforehand, which no design can pass. Its memory now runs short first.

@@ -29,9 +29,18 @@ What its feed had already lost stays in doubt.
 
 That left one segment in doubt for seven, but gave a false `kept`: see [V7](V7-gone-from-what-it-played.md). [The patch](../date-back-a-lost-host.patch) is kept.
 
+The next idea was to date it back to the last slot that it took. But its parents do not know that, as a trial shows. Each fault struck at 2.8 s:
+
+| The host | Last block that it held whole |
+|---|---|
+| Is cut off | 3 |
+| Is mute, and so gets datagrams until its link closes | 5 |
+
+Its parents hear the same in both. So if it is lost, segments 1 to 5 may have been played, and must stay in doubt. A sound dating would gain two of the seven.
+
 ## Fix left
 
-Date it back only to the first block that the host cannot have held whole. Its parents know when it last took a slot.
+A parent would have to stop feeding a silent child sooner. Even then three segments stay in doubt.
 
 ## Test
 

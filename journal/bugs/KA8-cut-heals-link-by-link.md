@@ -28,6 +28,7 @@ While a cut spreads, a host that has lost every relay and tower but still hears 
 
 `FaultSweep.ACutThatHealsLinkByLinkLeavesNoSureMiss`. The judge allows that doubt.
 
-## Still open, with no case
+## A cut that spreads
 
-While a cut spreads, a host that has lost its feed and still hears a collector counts as `feed`. This was not reproduced.
+That is no bug. Take a feed that fails, and a cut that takes the feed's links first. Until the collectors' links fail too, the two drop the same packets, and are one event.
+The blocks that end by then are lost to a host that is within reach, whatever comes later. `Excuses.AnAbsentPhoneWasAwayOrWithinTheAllowanceOfAKill` draws such histories.

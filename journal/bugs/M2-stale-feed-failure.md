@@ -20,7 +20,7 @@ We first let every failure end so. The property test of a trickling feed refused
 
 ## Cost
 
-After a cut of under 6 s that follows a failed feed, the last block can still be in doubt. After a longer one, that block is excused even if the feed is still dead, which the host cannot yet tell.
+After a cut of under 6 s that follows a failed feed, the last block can still be in doubt. After a longer one, that block was excused even if the feed was still dead: [KA31](KA31-dead-feed-after-a-long-cut.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # S229: After a failed feed, the last block of a cut of under 6 s is in doubt
 
-Status: open
+Status: fixed
 Found by: reading, during the fix of [M2](M2-stale-feed-failure.md).
 
 ## How it showed
@@ -11,7 +11,7 @@ A host's feed failed, and was whole again during a short cut. The last block tha
 
 Once a feed has failed, time away must cover a block's whole way, until 6 s have passed without a word.
 
-## Why it is open
+## Why it is no bug
 
 A link that is too full makes silences nearly as long ([J102](J102-trickling-feed.md)). A shorter limit would excuse its misses, and so trade one block in doubt for a false `kept`.
 
@@ -27,4 +27,4 @@ Any rule gives both one outcome, and only `in_doubt` is wrong for neither. The r
 
 ## Test
 
-`tests/cases`, case S229.
+`tests/cases`, case S229. It had demanded `cut_off`, and now demands `in_doubt`. The product is unchanged.

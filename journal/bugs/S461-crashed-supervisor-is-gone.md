@@ -28,12 +28,13 @@ A host that vanishes after such a batch is `in_doubt`, and not `gone`.
 
 A supervisor leaves no core dump. A host reads the kernel's figures of memory once a second, and a full machine that is truly lost leaves doubt.
 
-If over a tenth of the memory goes between a host's last batch and its death, or it made no batch, it still looks like a lost machine until it starts again on that disk.
-
 ## Test
 
 `tests/cases`, cases S461 and S461b.
 
-## Still open, with no case
+## A shortage that no batch tells of
 
-A host is still `gone` if over a tenth of its memory goes within the last second, or before its first batch. This was not reproduced.
+A host looked at its memory only as it sealed a batch, so not before the first, and seldom with long segments. It now looks every 0.9 s from when it learns the run time,
+and tells of a new shortage at once, in a mark. The test is `SilentHost.IsNotGoneIfItsMemoryRanShortAfterItsLastBatch`.
+
+An allocation that takes over a tenth of the memory between two looks cannot be told from the loss of the machine: [J212](J212-memory-kill-then-reboot.md) has the proof.

@@ -24,6 +24,7 @@ Such a pause now excuses the segment even if the crowd had time to spare. What a
 
 `FaultSweep.OneFaultOfAHostLeavesNoDoubtAndExcusesOnlyWhatItOverlaps`. The judge's turn follows.
 
-## Still open, with no case
+## A briefer pause
 
-A pause of under 1.5 s early in a long frame is still `in_doubt`. This was not reproduced.
+Its doubt is no bug. A crowd that fits and loses 1 s to a pause leaves the same outcomes as one that is too slow anyway, since nothing shows how long its unplayed phones
+would have taken. A sure miss is wrong for the first. Absence is wrong for the second, and was tried in [C2](C2-pause-before-the-turn.md): brief pauses then excused a whole run.

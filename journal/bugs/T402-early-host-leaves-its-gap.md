@@ -26,6 +26,4 @@ None.
 
 `tests/cases`, case T402.
 
-## Still open, with no case
-
-The gap stays in doubt if every machine has rebooted since the later run. This was not reproduced.
+The doubt after a reboot is [V11](V11-early-host-after-a-reboot.md).

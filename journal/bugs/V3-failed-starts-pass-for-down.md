@@ -1,12 +1,33 @@
 # V3: A host whose starts keep failing is `down`, and the run is `kept`
 
-Status: open
-Found by: an independent tester, who is a model. Its test is case V3 of `tests/cases`.
+Status: fixed
+Found by: an independent tester, who is a model.
 
-- Harm: a false `kept`, and a wrong `slowest_resume`. Promises: B8, D6, D14.
-- Steps: kill a host for 0.3 s, and hold its directory's lock for 8 s more. A port in use should do the same, but was not tried.
-- Figures: 19 or 20 failed starts. Its phones are `down` for 9 or 10 segments, and `slowest_resume` is 1. A start that is slow for as long is
-  `broken`.
-- Cause (by reading): `HostRun::note_resumption` counts from the start that succeeded. One that fails before it has a reporter leaves no trace in
-  `progress`, and `HostWard::note_death` reads only that file.
-- Fix (not tried): let the supervisor pass the time of its first try on to the next process.
+## How it showed
+
+A host was killed for 0.3 s, and its directory's lock was held for 8 s more. After 19 failed starts its phones had been `down` for 9 or 10 segments,
+`slowest_resume` was 1, and the run `kept`. A start that is slow for as long is `broken`.
+
+## Cause
+
+A resumption was counted from the start that succeeded. One that fails before it has a reporter left no trace.
+
+## Fix
+
+`FailedStarts` adds up the tries that ended by their own fault without progress, and the waits between them. What of that time was on air counts towards
+the next resumption. A supervisor hands it to its child. A process that fails also leaves it in the file `failed-starts`, which covers `--once` and a
+supervisor's own failure. After 1 s of it the host leaves a mark, so a gap whose run time it never learns stays unreported.
+
+| Not built | Against |
+|---|---|
+| Call the whole gap `failed` | One try that comes 20 ms early would void a minute of true absence. |
+| Only the file | The disk may be why the starts fail, and a process that cannot be made writes nothing. |
+
+## Cost
+
+Starts that fail only after a run, on a cluster that no longer knows its time, leave that run's gap unreported.
+Under `--once`, a start that cannot write to its directory, or that a signal ends, still leaves no trace.
+
+## Test
+
+`tests/cases`, cases V3 and V3b. `FailedStartsTest`.

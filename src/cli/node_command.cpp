@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "cluster/control/supervisor/supervisor.h"
+#include "core/base/error.h"
 #include "core/base/parallel.h"
 
 namespace layercast::inline cli {
@@ -20,10 +21,24 @@ class NodeCommand : public Command {
   }
 
   ExitStatus run() override {
+    FailedStarts failed_starts(request_.data_directory);
+    failed_starts.note_try(BootClock::now());
+    try {
+      return start(failed_starts);
+    } catch (const BadInput&) {
+      throw;  // The directory may be another node's.
+    } catch (const std::exception&) {
+      failed_starts.note_failure(BootClock::now());
+      failed_starts.leave_word();
+      throw;
+    }
+  }
+
+  ExitStatus start(const FailedStarts& failed_starts) {
     if (!once_) return supervise_node(request_);
     const Descriptor companion = accompany_if_needed(request_);
     use_threads(1);  // A tower that plans must leave the other cores to the phones.
-    run_node(request_);
+    run_node(request_, failed_starts);
     return ExitStatus::kSuccess;
   }
 

@@ -4,7 +4,6 @@
 #include <csignal>
 #include <utility>
 
-#include "os/fatal_signals.h"
 #include "os/machine.h"
 
 namespace layercast::inline os {
@@ -32,9 +31,7 @@ bool OutOfMemoryWatch::struck_lately() {
 
 Blame blame_for(const Ending& ending, OutOfMemoryWatch& memory) {
   if (ending.signal == SIGKILL && memory.struck_lately()) return Blame::kInDoubt;
-  const bool own = ending.signal == 0 ? ending.exit_status != 0
-                                      : std::ranges::count(kFatalSignals, ending.signal) > 0;
-  return own ? Blame::kOwn : Blame::kOutside;
+  return ending.is_own_fault() ? Blame::kOwn : Blame::kOutside;
 }
 
 }  // namespace layercast::inline os

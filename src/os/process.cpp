@@ -15,6 +15,7 @@
 #include <cstring>
 
 #include "core/base/error.h"
+#include "os/fatal_signals.h"
 
 namespace layercast::inline os {
 namespace {
@@ -77,6 +78,10 @@ void keep_all_threads_to(const std::vector<int>& cpus) {
   std::error_code ignored;
   for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task", ignored))
     keep_to(cpus, std::stoi(thread.path().filename()));
+}
+
+bool Ending::is_own_fault() const {
+  return signal == 0 ? exit_status != 0 : std::ranges::count(kFatalSignals, signal) > 0;
 }
 
 std::string Ending::describe() const {

@@ -41,6 +41,8 @@ struct Ending {
   int signal = 0;
   Duration cpu_time{};  // Its own, and that of the children it waited for.
 
+  // It failed, crashed or aborted.
+  bool is_own_fault() const;
   std::string describe() const;
 };
 

@@ -31,6 +31,8 @@ struct Head {
 };
 
 struct Tail {
+  // The incarnation, if memory was short at the last write.
+  IncarnationId short_of_memory = 0;
   Range unsealed;
   std::uint64_t unsealed_checksum = 0;
   // Without a length. Its run is 0 if there is none.
@@ -80,8 +82,9 @@ std::string bytes_of(const std::optional<IncarnationProgress>& progress, Tail ta
 
 Death death_of(IncarnationId id, const Tail& then, const Tail& now) {
   if (then.failed == id) return Death::kFailed;
-  const bool memory_ran_out = then.boot == now.boot && then.memory_kills < now.memory_kills;
-  return memory_ran_out || then.doubted == id ? Death::kInDoubt : Death::kKilled;
+  const bool may_have_run_out =
+      then.boot == now.boot ? then.memory_kills < now.memory_kills : then.short_of_memory == id;
+  return may_have_run_out || then.doubted == id ? Death::kInDoubt : Death::kKilled;
 }
 
 Tail tail_of(const std::string& bytes) {
@@ -207,6 +210,12 @@ void ProgressRecord::note_acknowledged(const std::optional<ReportKey>& key) {
   if (std::exchange(acknowledged_, key) != key) flush();
 }
 
+void ProgressRecord::note_memory(bool is_short) {
+  if (std::exchange(short_of_memory_, is_short) == is_short) return;
+  needs_sync_ = true;
+  flush();
+}
+
 void ProgressRecord::note_failure() const {
   const IncarnationId id = latest_id_;
   const Descriptor opened(open(file_.c_str(), O_WRONLY | O_CLOEXEC));
@@ -217,8 +226,9 @@ void ProgressRecord::note_failure() const {
 
 void ProgressRecord::flush() {
   if (std::exchange(writing_, true)) return;
-  const auto put = [this, progress = latest_, key = acknowledged_] {
+  const auto put = [this, progress = latest_, key = acknowledged_, is_short = short_of_memory_] {
     Tail tail = present_tail(memory_counts_);
+    if (progress && is_short) tail.short_of_memory = progress->incarnation.id;
     if (key) tail.acknowledged = {key->run, key->incarnation, key->host, key->segment};
     if (found_ && found_->death == Death::kInDoubt) tail.doubted = found_->progress.incarnation.id;
     overwrite(file_, bytes_of(progress, tail),
@@ -227,7 +237,7 @@ void ProgressRecord::flush() {
   writer_.submit(put, [this, written = std::pair(latest_, acknowledged_),
                        needs_sync = std::exchange(needs_sync_, false)] {
     writing_ = false;
-    if (written != std::pair(latest_, acknowledged_)) flush();
+    if (needs_sync_ || written != std::pair(latest_, acknowledged_)) flush();
     if (needs_sync) sync();
   });
 }

@@ -38,6 +38,9 @@ class ProgressRecord {
   const std::optional<ReportKey>& acknowledged() const { return acknowledged_; }
   void note_acknowledged(const std::optional<ReportKey>& key);
 
+  // While memory is short, a death is in doubt even if a reboot has taken the kernel's counts.
+  void note_memory(bool is_short);
+
   // The process is ending by its own fault. Safe in a signal handler.
   void note_failure() const;
 
@@ -51,6 +54,7 @@ class ProgressRecord {
   std::optional<IncarnationProgress> latest_;
   std::optional<ReportKey> acknowledged_;
   std::atomic<IncarnationId> latest_id_ = 0;
+  bool short_of_memory_ = false;
   bool writing_ = false;
   bool needs_sync_ = false;  // Of the next write.
   bool syncing_ = false;

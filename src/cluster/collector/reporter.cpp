@@ -91,7 +91,7 @@ void Reporter::retire_enrolment() {
 
 void Reporter::begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed) {
   if (std::exchange(run_, run) != run) acknowledgement_times_ = {};
-  reported_ = false;
+  reported_ = short_of_memory_ = false;
   recent_.clear();
   const std::optional<IncarnationProgress> last = lineage_.progress();
   if (last && last->incarnation.run == run) {
@@ -229,10 +229,18 @@ void Reporter::note_fed(Range segments) {
   progress_.write(*lineage_.progress());
 }
 
+void Reporter::note_memory(bool is_short) {
+  progress_.note_memory(is_short);
+  if (std::exchange(short_of_memory_, is_short) || !is_short) return;
+  const Incarnation::Mark mark{.of = incarnation_, .short_of_memory_before = next_segment(run_)};
+  submit(Incarnation{.run = run_, .host = writer_, .mark = mark});
+}
+
 void Reporter::fill_in(Batch& batch) {
   batch.run = run_;
   batch.host = writer_;
   batch.incarnation = incarnation_;
+  batch.short_of_memory = short_of_memory_;
   batch.collectors &= apart_;
   batch.silent_collectors &= apart_;
   batch.last_cut.collectors &= apart_;

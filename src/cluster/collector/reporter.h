@@ -90,6 +90,8 @@ class Reporter {
   void owe_batches_before(std::uint32_t segment);
   // See IncarnationProgress. Once an incarnation has begun.
   void note_fed(Range segments);
+  // Once an incarnation has begun. A new shortage is told at once, and then by every batch.
+  void note_memory(bool is_short);
   // As ProgressRecord's.
   void note_failure() const { progress_.note_failure(); }
 
@@ -167,6 +169,7 @@ class Reporter {
   RunId run_ = 0;
   IncarnationId incarnation_ = 0;
   bool reported_ = false;
+  bool short_of_memory_ = false;
   std::optional<ReportKey> said_to_be_withheld_;
   IncarnationId confirmed_enrolment_ = 0;
   ProgressRecord progress_;

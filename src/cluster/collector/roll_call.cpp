@@ -43,12 +43,15 @@ void RollCall::accept(std::unique_ptr<Link> link) {
   if (link->peer() == kOperator) {
     supervisors_.emplace_back(Range{0, kFirstTowerWriter}, std::move(link));
   } else if (node != nullptr && node->role == RoleKind::kHost) {
-    link->set_handlers(
-        {.received = [this, own = as_searching(node->index)](std::string_view message) {
-          const RangeSet named = parse(message).value_or(RangeSet());
-          children_.add(hosts_.shared_with(named));
-          if (named.contains(own)) children_.add(Range::only(own));
-        }});
+    link->set_handlers({.received = [this, host = node->index](std::string_view message) {
+      const RangeSet named = parse(message).value_or(RangeSet());
+      const RangeSet fed = hosts_.shared_with(named);
+      children_.add(fed);
+      for (const Range some : fed.ranges()) children_.add({as_fed(some.begin), as_fed(some.end)});
+      for (const std::uint32_t own : {as_searching(host), as_relaying(host)}) {
+        if (named.contains(own)) children_.add(Range::only(own));
+      }
+    }});
     supervisors_.emplace_back(Range::only(node->index), std::move(link));
   } else if (node != nullptr && node->role == RoleKind::kTower) {
     towers_.push_back(std::move(link));

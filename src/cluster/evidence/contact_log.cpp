@@ -103,6 +103,11 @@ void ContactLog::note_back_end(BackEnd& back_end, Instant before, Duration idle,
   const Duration quiet = back_end.silences.since - heard_before;
   Duration& failing_for = back_end.feed_failing_for;
   if (!back_end.feed_trickled && noted_at_ - heard_before >= kFailureIsStale) {
+    if (failing_for >= kLead / 2 || back_end.presuming_since) {
+      back_end.presumed_whole.add(between(heard_before, noted_at_));
+      back_end.presuming_since = noted_at_;
+      back_end.proved_whole_at = Instant::min();
+    }
     failing_for = {};
     back_end.feed_failed.remove({number_of(heard_before), number_of(noted_at_)});
   } else if (!feed_is_behind_) {
@@ -119,6 +124,7 @@ void ContactLog::note_back_end(BackEnd& back_end, Instant before, Duration idle,
   if (length_of(between(heard_before, noted_at_).without(pauses_)) >= kFailureIsStale) {
     back_end.link_full.remove({number_of(heard_before), number_of(noted_at_)});
   }
+  note_presumption(back_end, before, heard.bundle > before);
 
   if (heard.bundle > before) back_end.is_mending = false;
   if (is_silent && back_end.silences.is_cut) {
@@ -128,6 +134,14 @@ void ContactLog::note_back_end(BackEnd& back_end, Instant before, Duration idle,
   } else if (back_end.is_mending) {
     back_end.mending.add(between(before, noted_at_));
   }
+}
+
+void ContactLog::note_presumption(BackEnd& back_end, Instant before, bool got_bundle) const {
+  if (!back_end.presuming_since) return;
+  back_end.presumed_whole.add(between(before, noted_at_));
+  if (!got_bundle) return;
+  if (noted_at_ - *back_end.presuming_since < kShortestCut) back_end.proved_whole_at = noted_at_;
+  back_end.presuming_since.reset();
 }
 
 Instant ContactLog::unhindered_from() const {
@@ -245,6 +259,11 @@ RangeSet ContactLog::provable_time_away(const BackEnd& back_end,
 
 void ContactLog::explain(Batch& batch, const FeedSchedule& schedule, Instant origin,
                          const OverdueSlots& overdue, bool counts_pauses) const {
+  const Instant sent_from = origin + schedule.send_time(schedule.first_slot_of(batch.segment));
+  const auto proved = std::ranges::find_if(
+      back_ends_, [&](const BackEnd& part) { return part.proved_whole_at >= sent_from; });
+  if (proved != back_ends_.end()) batch.had_feed_after = proved->collectors;
+
   const bool all_came = batch.missing_slots.empty();
   const RangeSet& slots = all_came ? overdue.slots : batch.missing_slots;
   if (slots.empty()) return;
@@ -265,6 +284,10 @@ void ContactLog::explain(Batch& batch, const FeedSchedule& schedule, Instant ori
   const auto counted = [&](const RangeSet& times) {
     return all_came ? times.shared_with(longest_way) : times;
   };
+  const auto presumption_of = [&](const BackEnd& part, const RangeSet& times_away) {
+    const bool presumes = !part.presumed_whole.shared_with(longest_way).without(times_away).empty();
+    return presumes ? part.collectors : 0;
+  };
   const BackEnd& whole = back_ends_.front();
 
   // Each needs more proof than the one before.
@@ -277,17 +300,24 @@ void ContactLog::explain(Batch& batch, const FeedSchedule& schedule, Instant ori
     away.add(counted(*times));
     if (!is_excuse(away, whole, longest_way, shortest_way, schedule.lead())) continue;
     batch.excuse = excuse;
+    batch.presumes_feed_after = presumption_of(whole, away);
     if (excuse != Excuse::kPause && can_be_proven(whole)) batch.collectors = whole.collectors;
     return;
   }
 
-  const auto silent = std::ranges::find_if(back_ends_, [&](const BackEnd& part) {
+  const auto apart_from = [&](const BackEnd& part) {
     RangeSet apart = counted(part.silences.cuts);
     apart.add(away);
-    return is_excuse(apart, part, longest_way, shortest_way, schedule.lead()) &&
+    return apart;
+  };
+  const auto silent = std::ranges::find_if(back_ends_, [&](const BackEnd& part) {
+    return is_excuse(apart_from(part), part, longest_way, shortest_way, schedule.lead()) &&
            can_be_proven(part);
   });
-  if (silent != back_ends_.end()) batch.silent_collectors = silent->collectors;
+  if (silent != back_ends_.end()) {
+    batch.silent_collectors = silent->collectors;
+    batch.presumes_feed_after = presumption_of(*silent, apart_from(*silent));
+  }
 
   away.add(stalls_);
   away.add(unreached_);
@@ -327,6 +357,7 @@ void ContactLog::forget_before(Instant instant) {
     back_end.silences.cuts.remove(past);
     back_end.feed_failed.remove(past);
     back_end.link_full.remove(past);
+    back_end.presumed_whole.remove(past);
     back_end.mending.remove(past);
   }
   pauses_.remove({0, number_of(needed_from)});

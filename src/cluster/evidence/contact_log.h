@@ -122,6 +122,10 @@ class ContactLog {
     bool feed_trickled = false;  // A bundle came while it was failing.
     // When it had failed so, apart from silences too long for a full link to have made them.
     RangeSet link_full;
+    // From each long time away that made a failure stale, until the next bundle.
+    RangeSet presumed_whole;
+    std::optional<Instant> presuming_since;    // The end of that time away.
+    Instant proved_whole_at = Instant::min();  // If that bundle came as after a plain cut.
     // From each cut that struck a working feed, until the next bundle.
     bool is_mending = false;
     RangeSet mending;
@@ -140,6 +144,7 @@ class ContactLog {
   void note_unreached(Instant before, Instant now);
   void note_back_end(BackEnd& back_end, Instant before, Duration idle, Duration awake,
                      const SignsOfLife& heard);
+  void note_presumption(BackEnd& back_end, Instant before, bool got_bundle) const;
   RangeSet here_since(Instant instant) const;
   RangeSet long_stretches_of(RangeSet unheard) const;
   RangeSet provable_time_away(const BackEnd& back_end, const RangeSet& before_start) const;

@@ -53,6 +53,7 @@ class Host final : public Role {
  public:
   Host(const NodeContext& context, const ProcessStart& start)
       : context_(context),
+        start_(start),
         watch_({.heard = [this] { return heard(); }, .ask_collectors = [this] { ask(); }},
                start.at),
         reporter_(context),
@@ -66,6 +67,8 @@ class Host final : public Role {
                         .first_played = std::bind_front(&Host::first_played, this)}),
         looks_(context.loop.every(kLookPeriod, [this] { look(); })) {
     if (start.pause) watch_.note_pause(start.pause->from, start.pause->to);
+    // It may never learn the run time, and so how much of that was on air.
+    if (start.failed_for >= kLead / 2) reporter_.mark();
   }
 
   ~Host() override {
@@ -136,6 +139,7 @@ class Host final : public Role {
     try {
       run_.emplace(context_.loop, context_.metrics, settings, host, watch_, handlers(scenario),
                    hosts_here(settings));
+      run_->note_failed_starts(start_.failed_from, start_.failed_for);
     } catch (const MachineFailure& error) {
       set_up_failure_ = error.what();
       if (set_up_failure_ != earlier_failure) spdlog::error("{}", with_limit(set_up_failure_));
@@ -203,7 +207,8 @@ class Host final : public Role {
   void look() {
     reporter_.listen();
     confirm_earlier_runs();
-    if (feed_.clock() && origin(BootClock::now()) < watch_.log().started()) {
+    const Instant first_try = start_.failed_for > Duration::zero() ? start_.failed_from : start_.at;
+    if (feed_.clock() && origin(BootClock::now()) < first_try) {
       reporter_.close_run_despite_mark();
     }
     if (feed_.predates_start()) reporter_.confirm_enrolment();
@@ -215,6 +220,7 @@ class Host final : public Role {
       children_.note(feed_.take_children(), BootClock::now());
       feed_.set_progress({reporter_.next_segment(run_id_), reporter_.unsaved_segments()});
       watch_the_feed();
+      watch_the_memory();
       if (const auto behind = feed_.leaps().behind_with_a_peer()) run_->take_back(*behind);
     } else if (!only_relays_) {
       leave_a_trace();
@@ -235,7 +241,11 @@ class Host final : public Role {
     } else if (!roll_) {
       roll_.emplace(context_.network, context_.layout);
       namings_ = context_.loop.every(kSilence, [this] {
-        if (only_relays_) roll_->name(feed_.take_children());
+        if (only_relays_) {
+          RangeSet named = feed_.take_children();
+          named.add(Range::only(as_relaying(context_.self.index)));
+          roll_->name(named);
+        }
         if (is_searching()) roll_->name(RangeSet(Range::only(as_searching(context_.self.index))));
       });
     }
@@ -296,13 +306,12 @@ class Host final : public Role {
     batch.collectors_heard = reporter_.heard_since(sent_from);
   }
 
-  // A look reads several files, so short segments share one.
-  bool was_short_of_memory() {
-    if (const Instant now = BootClock::now(); now >= next_look_at_memory_) {
-      next_look_at_memory_ = now + kMemoryLookPeriod;
-      short_of_memory_ = is_short_of_memory();
-    }
-    return short_of_memory_;
+  // A look reads several files.
+  void watch_the_memory() {
+    const Instant now = BootClock::now();
+    if (now < next_look_at_memory_ || run_->is_over()) return;
+    next_look_at_memory_ = now + kMemoryLookPeriod;
+    reporter_.note_memory(is_short_of_memory());
   }
 
   void mark(const std::optional<FeedFailures::Failure>& failure) {
@@ -323,7 +332,6 @@ class Host final : public Role {
                 [this, times = scenario.times()](Batch batch, Instant sent_from) {
                   add_links(batch, sent_from, times);
                   children_.forget_before(sent_from);
-                  batch.short_of_memory = was_short_of_memory();
                   reporter_.report(std::move(batch));
                 },
             .drafted =
@@ -339,10 +347,10 @@ class Host final : public Role {
   }
 
   const NodeContext context_;
+  const ProcessStart start_;
   RunId run_id_ = 0;
   bool only_relays_ = false;
   bool is_leaving_ = false;
-  bool short_of_memory_ = false;
   Instant next_look_at_memory_;
   LinkLog children_;
   std::string set_up_failure_;

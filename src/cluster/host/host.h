@@ -14,6 +14,9 @@ namespace layercast::inline host {
 struct ProcessStart {
   Instant at = BootClock::now();
   std::optional<PauseWatch::Pause> pause;
+  // The starts before it that failed.
+  Instant failed_from;
+  Duration failed_for{};
 };
 
 std::unique_ptr<Role> start_host(const NodeContext& context, const ProcessStart& start = {});

@@ -248,8 +248,12 @@ void HostRun::tell_of_pauses() {
 void HostRun::note_resumption(Instant now) {
   if (down_until_) return;
   const Instant since = std::max(watch_.log().unhindered_from(), clock_->latest_start);
-  if (now > since) {
-    const std::uint32_t segments = 1 + (now - since) / scenario_.times().frame_length();
+  const Duration failing =
+      std::min(failed_until_, now) - std::max(failed_from_, clock_->latest_start);
+  const Duration delay =
+      std::max(now - since, Duration::zero()) + std::max(failing, Duration::zero());
+  if (delay > Duration::zero()) {
+    const std::uint32_t segments = 1 + delay / scenario_.times().frame_length();
     segments_to_resume_ = std::max(segments_to_resume_, segments);
   }
   if (receivers_started_at_) down_until_ = clock_->at_least(*receivers_started_at_);
@@ -342,6 +346,7 @@ void HostRun::seal(std::uint32_t segment, Instant now) {
   // The machine may have stood still only after those slots were lost.
   if (segment < in_turn_at_leap_ && batch.excuse == Excuse::kPause) {
     batch.excuse = Excuse::kNone;
+    batch.presumes_feed_after = 0;
     watch_.log().explain(batch, schedule_, origin, overdue, /*counts_pauses=*/false);
     batch.partly_away = batch.excuse == Excuse::kNone;
   }

@@ -56,6 +56,11 @@ class HostRun {
   HostRun(Loop& loop, Metrics& metrics, RunSettings settings, std::uint32_t host,
           ContactWatch& watch, HostRunHandlers handlers, std::uint32_t hosts_here = 1);
 
+  // Before the first tick. What of this time was on air counts towards the resumption.
+  void note_failed_starts(Instant from, Duration length) {
+    failed_from_ = from;
+    failed_until_ = from + length;
+  }
   // As FeedHandlers::bundle_arrived.
   void bundle_arrived(Bundle bundle);
 
@@ -120,6 +125,8 @@ class HostRun {
   // The same in run time, once the process has both its receivers and the time.
   std::optional<Duration> down_until_;
   std::uint32_t segments_to_resume_ = 0;  // Since the last batch.
+  Instant failed_from_;
+  Instant failed_until_;
   bool resumed_slowly_ = false;
   std::uint32_t unsealed_ = 0;
   std::uint32_t end_ = scenario_.segments;  // The first that it will not seal.

@@ -2,25 +2,9 @@
 
 #include <algorithm>
 
+#include "results/evidence/edges_of_cuts.h"
+
 namespace layercast::inline results {
-namespace {
-
-// A cut that heals link by link looks just like one after which the feed has failed.
-void doubt_after_cuts(std::span<Batch> batches, const Absences::Towers& towers,
-                      std::uint32_t budget) {
-  const RangeSet block({0, budget});
-  std::map<std::uint32_t, CollectorSet> answering;  // By segment.
-  for (Batch& batch : batches) {
-    if (batch.last_cut.collectors == 0) continue;
-    const std::uint32_t then = std::min(batch.last_cut.segment, batch.segment);
-    if (!answering.contains(then)) answering[then] = towers(then).collectors;
-    if ((answering[then] & batch.last_cut.collectors) == 0) continue;
-    const RangeSet& slots = batch.missing_slots.empty() ? block : batch.missing_slots;
-    if (slots.shared_with(unwitnessed_slots(batches, budget)).empty()) batch.partly_away = true;
-  }
-}
-
-}  // namespace
 
 Absences::Absences(const RunSettings& settings, const Holdings& holdings,
                    std::span<const Incarnation> records, std::span<const HostReading> readings)
@@ -31,6 +15,7 @@ Absences::Absences(const RunSettings& settings, const Holdings& holdings,
       clocks_(settings, holdings, records, readings) {
   const bool weighs_lost_hosts = format_of_run(records) > kFormatOf06;
   for (const Gaps& gaps : gaps_) {
+    failed_.add(gaps.failed);
     down_.add(gaps.down);
     down_.add(gaps.in_doubt);
     down_.add(gaps.unfed);
@@ -61,6 +46,7 @@ WhileDown Absences::weigh(std::uint32_t segment, std::span<Batch> batches,
   };
   TowersWord word = word_of(segment);
   word.reached_a_host = reached_the_dead_.contains(segment);
+  word.lacks_a_host = down_.contains(segment) || failed_.contains(segment);
   word.is_complete = accounted_.contains(segment);
   const auto is_confirmed = [this](const Batch& batch) { return clocks_.is_confirmed(batch); };
   if (down_.contains(segment) || !std::ranges::all_of(batches, is_confirmed)) {
@@ -70,7 +56,7 @@ WhileDown Absences::weigh(std::uint32_t segment, std::span<Batch> batches,
     // A cut that had only just begun does not show in the batch itself.
     word.deaf_hosts.merge(when_due.deaf_hosts);
   }
-  doubt_after_cuts(batches, towers, settings_.scenario.budget);
+  doubt_edges_of_cuts(settings_, batches, towers);
   const WhileDown while_down = attribute_missing_slots(batches, word, settings_.scenario.budget);
   for (Batch& batch : batches) {
     const bool is_cut_off = word.format > kFormatOf06

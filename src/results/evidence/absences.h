@@ -38,6 +38,7 @@ class Absences {
   const RunSettings& settings_;
   std::vector<Gaps> gaps_;
   RangeSet down_;  // On any host.
+  RangeSet failed_;
   RangeSet accounted_;
   RangeSet forgotten_of_hosts_;
   RangeSet reached_the_dead_;   // See Incarnation::Previous::fed.

@@ -30,6 +30,14 @@ bool is_seen(std::uint32_t host, Death death, const Sightings& seen) {
   return seen.fed.contains(host) || (death == Death::kKilled && seen.roll.heard.contains(host));
 }
 
+// Under numbers that count from `first`.
+RangeSet hosts_on(const Roll& roll, std::uint32_t first) {
+  const RangeSet numbers = roll.heard.shared_with(RangeSet({first, first + as_fed(0)}));
+  RangeSet hosts;
+  for (const Range range : numbers.ranges()) hosts.add({range.begin - first, range.end - first});
+  return hosts;
+}
+
 bool is_start(const Incarnation& record) { return !record.mark && !record.unsaved; }
 
 std::vector<Range> cut_at_starts(const RangeSet& segments, std::span<const Incarnation> records) {
@@ -130,8 +138,7 @@ class Inquest {
     silence.is_final =
         silence.is_final || is_unheard || is_unseen_in(segments.end - 1, host, silence);
     silence.explained = silence.explained.without(unsaved_[host]);
-    if (has_vanished && segments.begin > 0 &&
-        seen_in(segments.begin - 1).short_of_memory.contains(host)) {
+    if (has_vanished && was_short_of_memory(host, segments, own)) {
       silence.death = Death::kInDoubt;
     }
     silence.follows_a_goodbye = silence.death == Death::kKilled &&
@@ -148,6 +155,14 @@ class Inquest {
 
   std::uint64_t frames_in(Duration time) const {
     return (time + times_.frame_length() - Duration(1)) / times_.frame_length();
+  }
+
+  bool was_short_of_memory(std::uint32_t host, Range silent, std::span<const Incarnation> own) {
+    if (silent.begin > 0 && seen_in(silent.begin - 1).short_of_memory.contains(host)) return true;
+    return std::ranges::any_of(own, [&](const Incarnation& one) {
+      return one.mark && one.mark->short_of_memory_before &&
+             RangeSet(silent).contains(*one.mark->short_of_memory_before);
+    });
   }
 
   bool is_unseen_in(std::uint32_t segment, std::uint32_t host, const Silence& silence) {
@@ -227,9 +242,17 @@ class Inquest {
     if (!seen.has_roll()) return false;
     if (std::popcount(seen.roll.collectors) < kCollectorsForProof) return false;
     if (is_seen(host, Death::kKilled, seen)) return false;
-    if (!seen.fed.shared_with(seated_).without(seen.reported).empty()) return false;
-    if (!seen.fed.without(seated_).without(seen.roll.heard).empty()) return false;
-    return !may_a_silent_tower_hold(segment, seen);
+    return have_all_relays_spoken(seen) && !may_a_silent_tower_hold(segment, seen);
+  }
+
+  // Each host that was fed has said whom it fed in turn.
+  bool have_all_relays_spoken(const Sightings& seen) const {
+    RangeSet fed = seen.fed;
+    fed.add(hosts_on(seen.roll, as_fed(0)));
+    const RangeSet naming =
+        format_ > kFormatOf06 ? hosts_on(seen.roll, as_relaying(0)) : seen.roll.heard;
+    return fed.shared_with(seated_).without(seen.reported).empty() &&
+           fed.without(seated_).without(naming).empty();
   }
 
   // One that has left the roll can go on for as long as its plans last.

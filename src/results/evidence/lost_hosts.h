@@ -39,6 +39,12 @@ namespace layercast::inline results {
 
 // A process that cannot learn the run can leave no record. So it puts this number on the roll.
 constexpr std::uint32_t as_searching(std::uint32_t host) { return 0x80000000 + host; }
+// A host with no phones has no batch to name its children in. So it puts them on the roll, where
+// they also get this number...
+constexpr std::uint32_t as_fed(std::uint32_t host) { return 0x20000000 + host; }
+// ...and this one shows that it has. Its own may be there by its parent's word, or its
+// supervisor's.
+constexpr std::uint32_t as_relaying(std::uint32_t host) { return 0x40000000 + host; }
 
 // Unreported segments of a host, in a row, with no known start among them.
 struct Silence {

@@ -30,8 +30,14 @@ void blame(Batch& batch, Cause cause) {
   }
 }
 
-// The slots that no host had, or might have had but for a pause, of those that claim no cut.
-RangeSet lacked_outside_racks(std::span<const Batch> batches, std::uint32_t budget) {
+// The slots that no host had, or might have had but for its own absence, of those in no rack's cut.
+RangeSet lacked_outside_racks(std::span<const Batch> batches, const TowersWord& towers,
+                              std::uint32_t budget) {
+  const bool heeds_only_pauses = towers.format <= kFormatOf06;
+  const bool any_listened = std::ranges::count(batches, Excuse::kNone, &Batch::excuse) > 0;
+  if (!heeds_only_pauses && !any_listened &&
+      (towers.lacks_a_host || std::ranges::any_of(batches, is_alone)))
+    return {};
   RangeSet slots({0, budget});
   for (const Batch& batch : batches) {
     if (batch.excuse == Excuse::kPause) return {};
@@ -40,14 +46,19 @@ RangeSet lacked_outside_racks(std::span<const Batch> batches, std::uint32_t budg
   return slots;
 }
 
+CollectorSet collectors_of_senders(const RangeSet& slots, const TowersWord& towers) {
+  CollectorSet collectors = 0;
+  for (const TowersWord::Sender& sender : towers.senders) {
+    if (slots.without(sender.vouched).empty()) collectors |= sender.collectors;
+  }
+  return collectors;
+}
+
 // The collectors on the side of any partition where these slots were. A tower that sent none of
 // them may be cut off too. So may a host that just had them, unless it heard that side all along.
 CollectorSet collectors_near(const RangeSet& slots, std::span<const Batch> batches,
                              const TowersWord& towers) {
-  CollectorSet of_senders = 0;
-  for (const TowersWord::Sender& sender : towers.senders) {
-    if (slots.without(sender.vouched).empty()) of_senders |= sender.collectors;
-  }
+  const CollectorSet of_senders = collectors_of_senders(slots, towers);
   if (of_senders == 0) return towers.collectors;
   CollectorSet near = of_senders;
   for (const Batch& batch : batches) {
@@ -83,7 +94,7 @@ class Witnesses {
         all_away_(std::ranges::all_of(batches, is_alone)),
         none_listened_(std::ranges::all_of(
             batches, [](const Batch& one) { return is_alone(one) || one.partly_away; })),
-        lacked_outside_(lacked_outside_racks(batches, budget)) {}
+        lacked_outside_(lacked_outside_racks(batches, towers, budget)) {}
 
   WhileDown weigh_gap() const {
     if (is_off_air()) return {{0, Cause::kOffAir}};
@@ -180,9 +191,24 @@ void TowersWord::add(const SendRecord& record) {
 void TowersWord::add(const Batch& batch) {
   sightings.add(batch);
   if (batch.collectors_heard == 0) deaf_hosts.insert(batch.host);
-  if (!batch.missing_slots.empty()) return;
+  if (batch.excuse == Excuse::kCut || batch.excuse == Excuse::kCutWithRelays) {
+    cut_hosts.insert(batch.host);
+  }
+  if (batch.had_feed_after != 0) had_feed_after[batch.host] = batch.had_feed_after;
+  if (!batch.missing_slots.empty()) {
+    if (batch.silent_collectors != 0 && !batch.partly_away) {
+      zone_claims[batch.host] = {batch.missing_slots, batch.silent_collectors};
+    }
+    return;
+  }
   collectors |= batch.collectors_heard;
   storing |= batch.storing;
+}
+
+bool TowersWord::refutes_zone_claim_of(std::uint32_t host) const {
+  const auto claim = zone_claims.find(host);
+  return claim != zone_claims.end() && (collectors_of_senders(claim->second.missing_slots, *this) &
+                                        ~claim->second.silent_collectors) != 0;
 }
 
 std::uint32_t witness_of_batches(const RunSettings& settings, std::uint32_t segment) {

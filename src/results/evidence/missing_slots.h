@@ -2,6 +2,7 @@
 // host disputes. What has neither is in doubt.
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 #include <vector>
@@ -39,12 +40,26 @@ struct TowersWord {
   bool storing_when_due = false;
   // The hosts whose batches name no collector that they heard. Format 5 took that for a cut.
   std::set<std::uint32_t> deaf_hosts;
+  // By host: see Batch::had_feed_after.
+  std::map<std::uint32_t, CollectorSet> had_feed_after;
+  // By host, what those lacked that heard only some collectors.
+  struct ZoneClaim {
+    RangeSet missing_slots;
+    CollectorSet silent_collectors = 0;
+  };
+  std::map<std::uint32_t, ZoneClaim> zone_claims;
+  std::set<std::uint32_t> cut_hosts;  // They claim a cut from every collector.
+  // Some host has no batch, and so does not show whether the block would have reached it.
+  bool lacks_a_host = false;
   Sightings sightings;
   // The run's. Rule 7 below and the doubt of rule 4 came after kFormatOf05.
   int format = kReportFormat;
 
   void add(const SendRecord& record);
   void add(const Batch& batch);
+
+  // The host lacked slots, and heard a collector that answered the tower which sent them.
+  bool refutes_zone_claim_of(std::uint32_t host) const;
 };
 
 // The segment whose towers' records tell of the time when this one's batches were due at the
@@ -71,7 +86,7 @@ struct WhileDown {
 // 3. Any other claim is present, and its misses are kInDoubt.
 // 4. A cut with relays is no claim unless its slots are witnessed: each reached a host that did not
 //    lag. The towers may have lost their link to every host. Its misses are kInDoubt if a host
-//    that claims no cut had those slots late, or was paused.
+//    that claims no cut had those slots late, or if any was paused, dead or cut off from everybody.
 // 5. So are those of a host that was partly away, unless a host that listened lacked the slots too.
 //    A host is partly away for witnessed slots that it lost between a cut and its next bundle.
 // 6. On a host that lacked slots and has no claim, every phone is present, whatever else befell it.

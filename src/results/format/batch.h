@@ -134,6 +134,8 @@ struct Incarnation {
     std::optional<FaultRecord> fault;
     // A tower's: the run was stopped or replaced before this segment's air time.
     std::optional<std::uint32_t> ended_before;
+    // As Batch::short_of_memory, at a time when it had sealed or owed every earlier segment.
+    std::optional<std::uint32_t> short_of_memory_before;
 
     bool operator==(const Mark&) const = default;
   };
@@ -244,6 +246,11 @@ struct Batch {
     bool operator==(const LastCut&) const = default;
   };
   LastCut last_cut;
+  // Its feed had failed before a long time away from these collectors. Its claim holds only if the
+  // feed was whole again by the end of that time...
+  CollectorSet presumes_feed_after = 0;
+  // ...which this batch or a later one says here, once a bundle has shown it.
+  CollectorSet had_feed_after = 0;
   // Some slots came with less than half the lead to spare, too late to be sure of reaching others.
   bool lagged = false;
   // Some came so late that they left the phones less than a frame's time.

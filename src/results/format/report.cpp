@@ -183,6 +183,8 @@ Batch unseal_batch(const Report& report) {
           .collectors = sealed.collectors(),
           .silent_collectors = sealed.silent_collectors(),
           .last_cut = {sealed.last_cut_collectors(), sealed.last_cut_segment()},
+          .presumes_feed_after = sealed.presumes_feed_after(),
+          .had_feed_after = sealed.had_feed_after(),
           .lagged = sealed.lagged(),
           .overdue = sealed.overdue(),
           .collectors_heard = sealed.collectors_heard(),
@@ -242,6 +244,9 @@ Incarnation unseal_incarnation(const Report& report) {
     if (mark.has_last_roll()) incarnation.mark->last_roll = unpack(mark.last_roll());
     incarnation.mark->fault_lifted_at = unpack_node_name(mark.fault_lifted_at());
     if (mark.has_ended_before()) incarnation.mark->ended_before = mark.ended_before();
+    if (mark.has_short_of_memory_before()) {
+      incarnation.mark->short_of_memory_before = mark.short_of_memory_before();
+    }
     if (mark.has_fault()) {
       const auto& fault = mark.fault();
       incarnation.mark->fault = {unpack_time(fault.at_ns()), fault.index(), fault.has_lasted()};
@@ -291,6 +296,8 @@ Report seal(const Batch& batch) {
   sealed.set_last_cut_collectors(batch.last_cut.collectors);
   sealed.set_last_cut_segment(batch.last_cut.segment);
   sealed.set_short_of_memory(batch.short_of_memory);
+  sealed.set_presumes_feed_after(batch.presumes_feed_after);
+  sealed.set_had_feed_after(batch.had_feed_after);
   sealed.set_lagged(batch.lagged);
   sealed.set_overdue(batch.overdue);
   sealed.set_collectors_heard(batch.collectors_heard);
@@ -352,6 +359,9 @@ Report seal(const Incarnation& incarnation) {
     if (mark->last_roll) pack(*mark->last_roll, *sealed.mutable_mark()->mutable_last_roll());
     sealed.mutable_mark()->set_fault_lifted_at(mark->fault_lifted_at);
     if (mark->ended_before) sealed.mutable_mark()->set_ended_before(*mark->ended_before);
+    if (mark->short_of_memory_before) {
+      sealed.mutable_mark()->set_short_of_memory_before(*mark->short_of_memory_before);
+    }
     if (const auto& fault = mark->fault) {
       auto& stored = *sealed.mutable_mark()->mutable_fault();
       stored.set_at_ns(fault->at.count());

@@ -1,10 +1,11 @@
 """A host that plays on unheard, and is then lost."""
 
+import shutil
 import signal
 
 from cases.harness.case import CONTROL, conclude, need, write
 from cases.harness.cluster import FORTY_PHONES, small_cluster
-from cases.harness.commands import summary
+from cases.harness.commands import rows, summary
 from cases.marks import fault_case
 
 # It takes every packet of segments 2 to 4. The host holds them all by 3 s.
@@ -27,3 +28,20 @@ def test_a_host_that_is_cut_off_and_then_lost_is_not_gone_from_what_it_played():
     truth = cluster.fetch("run").json
     need(truth["verdict"] == "broken", f"{summary(first)}, and then {summary(truth)}")
     conclude(first["verdict"] != "kept", f"{summary(first)}, and then {summary(truth)}")
+
+
+@fault_case("V9")
+def test_nor_down_if_its_disk_is_then_rewound_to_the_start_of_the_cut():
+    """With --control, it keeps its disk."""
+    text = "spread_ms = 0\npromise = 0.75\n" + FORTY_PHONES.read_text() + BLACKOUT
+    cluster = small_cluster(2, write("scenario.toml", text), supervised=False).start().serving()
+    run = cluster.run("run", "--segments=8", "--wait=8").on_air()
+    run.at(3.1)
+    cluster.nodes["host-2"].send_signal(signal.SIGUSR1)
+    snapshot = shutil.copytree(cluster.data("host-2"), cluster.data("snapshot"))
+    run.at(5.5)
+    cluster.kill("host-2")
+    cluster.start("host-2", data=cluster.data("host-2") if CONTROL else snapshot)
+    run.result()
+    down = sorted({row.segment for row in rows(run.out) if row.absent == "down"})
+    conclude(2 not in down, f"down in segments {down}")

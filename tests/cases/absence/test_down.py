@@ -1,6 +1,7 @@
 """A host that was dead proves it from its own disk."""
 
 import contextlib
+import errno
 import signal
 import socket
 import sys
@@ -27,6 +28,7 @@ from cases.harness.lab import LabCluster, on
 from cases.harness.processes import send
 from cases.harness.runs import STAND, Run, silent_hosts, verdict_of
 from cases.harness.schedule import each, rehearse
+from cases.harness.seccomp import forbid
 from cases.harness.shim import shim
 from cases.marks import fault_case
 from promises.faults import Kind
@@ -96,6 +98,27 @@ def test_gaps_are_proved_beside_a_tower_with_an_older_run():
     cluster.kill()
     cluster.start("tower-2", "host-1", "host-2")
     run.at(4)
+    cluster.start()
+    verdict = run.result()
+    conclude(not silent_hosts(verdict), f"{verdict['verdict']}: {verdict['reasons']}")
+
+
+@fault_case("V10")
+def test_also_if_a_host_is_killed_again_while_it_follows_that_tower():
+    """With --control, it is not."""
+    cluster = small_cluster(1, DATA / "one-group.toml", supervised=False).start()
+    cluster.run("first", "--segments=60").on_air().at(0.5)
+    cluster.kill("tower-2")
+    run = cluster.run("second", "--segments=9", "--wait=5").on_air()
+    run.at(2.5)
+    cluster.kill()
+    cluster.start("tower-2", "host-1")
+    need(
+        wait_for(lambda: cluster.log("host-1").count("is the cluster's run") > 2, 8),
+        "it followed no run",
+    )
+    if not CONTROL:
+        cluster.kill("host-1")
     cluster.start()
     verdict = run.result()
     conclude(not silent_hosts(verdict), f"{verdict['verdict']}: {verdict['reasons']}")
@@ -234,20 +257,13 @@ def test_a_death_with_a_tower_after_a_cut_is_down():
     conclude(not doubted, f"{verdict['verdict']}; in doubt {doubted}; {verdict['reasons'][-1:]}")
 
 
-@fault_case("C50")
-def test_a_restart_on_a_lossy_network_is_down():
-    """On a network that loses 18% of its packets, which is promised to change no outcome, a
-    run's only host is killed for 1.5 s, ten times, with one tower on air. Each gap must be
-    `down`, and the run `kept`.
-
-    With --control, the network loses nothing.
-    """
-    KILLS = [(["host-1"], "kill", 2.1 + 4 * n, 3.6 + 4 * n) for n in range(10)]
+def restart_on_a_lossy_network(kills):
+    KILLS = [(["host-1"], "kill", 2.1 + 4 * n, 3.6 + 4 * n) for n in range(kills)]
 
     verdict, rows = rehearse(
-        [*KILLS, (["tower-2"], "kill", 1, 43)],
+        [*KILLS, (["tower-2"], "kill", 1, 4 * kills + 3)],
         1,
-        44,
+        4 * kills + 4,
         settings=["plan_ahead=10"],
         network={"loss": 0 if CONTROL else 0.18, "delay_ms": 2},
         scenario=DATA / "one-group.toml",
@@ -263,6 +279,24 @@ def test_a_restart_on_a_lossy_network_is_down():
             f"{verdict['reasons'][-1:]}"
         ),
     )
+
+
+@fault_case("C50")
+def test_a_restart_on_a_lossy_network_is_down():
+    """On a network that loses 18% of its packets, which is promised to change no outcome, a
+    run's only host is killed for 1.5 s, ten times, with one tower on air. Each gap must be
+    `down`, and the run `kept`.
+
+    With --control, the network loses nothing.
+    """
+    restart_on_a_lossy_network(10)
+
+
+@fault_case("V12")
+def test_also_on_a_kernel_without_the_eager_timer():
+    SETSOCKOPT, TCP_RTO_MIN_US = 54, 45
+    forbid(SETSOCKOPT, errno.ENOPROTOOPT, TCP_RTO_MIN_US)
+    restart_on_a_lossy_network(6)
 
 
 @fault_case("C7")

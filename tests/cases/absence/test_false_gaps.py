@@ -172,10 +172,10 @@ def test_a_crash_is_not_dated_early():
 
 @fault_case("J212")
 def test_a_kill_for_memory_is_not_down_if_the_reboot_comes_first():
-    """The kernel kills a host for lack of memory, and its machine reboots before the node has
+    """A machine runs short of memory, the kernel kills its host, and it reboots before the node has
     started again. The time since the death must not count as `down`.
 
-    Files of the case stand in for the kernel's count of such kills, and for the boot's id. With
+    Files of the case stand in for the kernel's figures of memory, and for the boot's id. With
     --control, the machine does not reboot.
     """
 
@@ -187,6 +187,8 @@ def test_a_kill_for_memory_is_not_down_if_the_reboot_comes_first():
     for file, place in zip(set_machine(0, first_boot), ("vmstat", "sys/kernel/random/boot_id")):
         subprocess.run(["mount", "--bind", file, f"/proc/{place}"], check=True)
     run = cluster.start().air("run", "--segments=10", wait_s=30)
+    memory = write("meminfo", ["MemTotal: 400000000 kB", "MemAvailable: 8000000 kB"])
+    subprocess.run(["mount", "--bind", memory, "/proc/meminfo"], check=True)
     run.at(3.5)
     with cluster.killed("host-1"):
         set_machine(1, first_boot)

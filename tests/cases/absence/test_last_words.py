@@ -4,7 +4,7 @@ import signal
 import time
 
 from cases.harness.case import TMP, conclude, need, write
-from cases.harness.cluster import FORTY_PHONES, small_cluster
+from cases.harness.cluster import FORTY_PHONES, TOWERS, small_cluster
 from cases.harness.commands import fault, outcomes, summary
 from cases.marks import fault_case
 
@@ -65,8 +65,7 @@ def test_so_does_a_paused_one():
     conclude_that_it_left_no_doubt(run)
 
 
-@fault_case("T402")
-def test_a_host_that_starts_before_the_back_end_accounts_for_an_earlier_run():
+def fetch_after_an_early_start(reboots):
     cluster = small_cluster(3, scenario()).start().serving()
     run = cluster.run("run", "--segments=4").on_air()
     run.at(2.5)
@@ -74,9 +73,21 @@ def test_a_host_that_starts_before_the_back_end_accounts_for_an_earlier_run():
     need(run.result()["verdict"] == "incomplete", f"the run is {run.verdict}")
     cluster.run("next", "--segments=1", "--min-hosts=2").result()
     cluster.stop()
+    for name in TOWERS if reboots else ():
+        (cluster.data(name) / "run.clock").unlink(missing_ok=True)
 
     cluster.start(*HOSTS)
     time.sleep(3)
     cluster.start().serving()
-    verdict = cluster.fetch("run", "--wait=20").json
+    verdict = cluster.fetch("run", "--wait=5" if reboots else "--wait=20").json
     conclude(verdict["verdict"] == "kept", summary(verdict))
+
+
+@fault_case("T402")
+def test_a_host_that_starts_before_the_back_end_accounts_for_an_earlier_run():
+    fetch_after_an_early_start(reboots=False)
+
+
+@fault_case("V11")
+def test_also_after_a_reboot_has_voided_the_towers_saved_clocks():
+    fetch_after_an_early_start(reboots=True)

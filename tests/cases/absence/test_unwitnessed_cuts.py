@@ -6,15 +6,15 @@ from cases.harness.schedule import each, rehearse
 from cases.marks import fault_case
 
 
-def rows_of(faults, segments):
-    return rehearse(faults, 2, segments, scenario=FOUR_PHONES, receivers=1)[1]
+def rows_of(faults, segments, hosts=2):
+    return rehearse(faults, hosts, segments, scenario=FOUR_PHONES, receivers=1)[1]
 
 
 @fault_case("KA11")
-def test_a_zone_with_all_hosts_is_not_blamed_on_the_feed():
-    """The hosts hear only each other. With --control, they hear nobody."""
-    others = () if CONTROL else ("tower", "collector", "store", "operator")
-    rows = rows_of([(each("host", 1, 2), "cut", 1.3, 7.3, *others)], 10)
+def test_a_zones_cut_is_not_blamed_on_the_feed_while_the_only_other_host_is_dead():
+    """Two hosts hear only each other. With --control, the third lives."""
+    zone = each("host", 1, 2), "cut", 1.3, 7.3, "tower", "collector", "store", "operator", "host-3"
+    rows = rows_of([zone] if CONTROL else [zone, (["host-3"], "kill", 0.3, 9.3)], 10, hosts=3)
     blamed = sorted({row.segment for row in rows if row.cause == "feed" and not row.absent})
     conclude(not blamed, f"sure misses in segments {blamed}")
 

@@ -31,3 +31,21 @@ def test_failed_starts_do_not_pass_for_a_quick_resumption():
         f"{summary(verdict)}; {failures} failed starts; absent from {down}; "
         f"slowest_resume {verdict['slowest_resume']}",
     )
+
+
+@fault_case("V3b")
+def test_nor_do_those_of_a_host_with_no_supervisor():
+    """The case starts it again and again, as a service manager would."""
+    cluster = small_cluster(2, FORTY_PHONES, supervised=False).start().serving()
+    run = cluster.run("run", "--segments=8").on_air()
+    run.at(0.5)
+    cluster.kill("host-1")
+    directory = os.open(cluster.data("host-1"), os.O_RDONLY)
+    fcntl.flock(directory, fcntl.LOCK_EX)
+    for seconds in (1, 2, 3, 4):
+        run.at(seconds)
+        cluster.start("host-1").nodes["host-1"].wait()
+    os.close(directory)
+    cluster.start("host-1")
+    verdict = run.result()
+    conclude(verdict["slowest_resume"] > 2, f"slowest_resume {verdict['slowest_resume']}")

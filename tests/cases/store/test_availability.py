@@ -1,12 +1,10 @@
 """Two sound members keep a run on air."""
 
 import contextlib
-import ctypes
 import errno
 import os
 import signal
 import socket
-import struct
 import subprocess
 import sys
 import time
@@ -37,6 +35,7 @@ from cases.harness.ledgers import plant, plant_sealed, sealed, stopped_after_a_r
 from cases.harness.processes import children
 from cases.harness.runs import STAND, Run
 from cases.harness.schedule import rehearse
+from cases.harness.seccomp import forbid
 from cases.marks import fault_case
 from promises.lab.conditions import Conditions
 
@@ -115,21 +114,8 @@ def test_a_lossy_network_keeps_the_run_on_air_in_a_container():
     """
     PIDFD_GETFD = 438
 
-    def forbid(call):
-        """A seccomp filter, for this thread and all that it starts."""
-        steps = (
-            (0x20, 0, 0, 0),
-            (0x15, 0, 1, call),
-            (6, 0, 0, 0x50000 | errno.EPERM),
-            (6, 0, 0, 0x7FFF0000),
-        )
-        code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
-        program = struct.pack("HP", len(steps), ctypes.addressof(code))
-        prctl = ctypes.CDLL(None).prctl
-        need(prctl(38, 1, 0, 0, 0) == 0 and prctl(22, 2, program, 0, 0) == 0, "no seccomp")
-
     if not CONTROL:
-        forbid(PIDFD_GETFD)
+        forbid(PIDFD_GETFD, errno.EPERM)
     cluster = LabCluster(1).start()
     settings = "--segments=160", "--set=segment_ms=250", "--set=plan_ahead=12"
     run = cluster.air("run", *settings, scenario=FOUR_PHONES)

@@ -28,6 +28,8 @@ TEST(RollCall, AHostNamesOnlyHostsOfTheLayoutAndItsOwnSearch) {
   });
   ASSERT_TRUE(cluster.loop.run_until([&] { return told.contains(1); }, kPatience));
   RangeSet allowed({0, 2});
+  allowed.add(Range::only(as_fed(1)));
+  allowed.add(Range::only(as_relaying(0)));
   allowed.add(Range::only(as_searching(0)));
   EXPECT_EQ(told, allowed);
 }

@@ -350,5 +350,76 @@ TEST_F(Excuses, NorAnyHostIfAllAreInIt) {
   EXPECT_GT(misses, 1000);
 }
 
+class DeadFeed : public Excuses {
+ protected:
+  // The first host's feed fails for good, and `away` later keeps it from hearing anybody.
+  testing::AssertionResult excuses_only_whole_ways(std::uint32_t failed, const Breakdown& away) {
+    const History history(scenario, 2,
+                          {{kHostToTower | kHostToRelays | failed, 1, -1s, 30s}, away});
+    for (const HostSegment& place : history.lacking) {
+      if (history.counted.contains(place)) continue;
+      ++absences;
+      const Duration sent = scenario.start_of(place.second) - ahead();
+      const Duration ends = scenario.times().block_end(place.second);
+      // Collectors are asked four times a second.
+      if (away.from - 300ms <= sent && ends <= away.from + away.length + kRedial + 300ms) continue;
+      return testing::AssertionFailure()
+             << "segment " << place.second << ": " << history.describe();
+    }
+    return testing::AssertionSuccess();
+  }
+};
+
+TEST_F(DeadFeed, IsExcusedOnlyForTheWholeWaysOfATimeAwayHoweverLong) {
+  for (int trial = 0; trial < 300; ++trial) {
+    draw_run();
+    ASSERT_TRUE(excuses_only_whole_ways(
+        0, {one_of<std::uint32_t>({kHostRuns, kHostsLinks}), 1, between(2s, 4s), between(2s, 9s)}));
+  }
+  EXPECT_GT(absences, 300);
+}
+
+TEST_F(DeadFeed, OrOfAStallOfTheOnlyCollectorInReach) {
+  for (int trial = 0; trial < 300; ++trial) {
+    draw_run();
+    ASSERT_TRUE(excuses_only_whole_ways(
+        kHostToOtherCollectors,
+        {kCollectorRuns, 1, between(3s, 6s), between(kStep, one_of<Duration>({2s, 5s}))}));
+  }
+  EXPECT_GT(absences, 10);
+}
+
+TEST_F(Excuses, AZonesCutIsNoSureMissWhileTheOnlyHostOutsideItIsAway) {
+  for (int trial = 0; trial < 200; ++trial) {
+    draw_run();
+    const Breakdown zone{kZoneLink, 3 | random.below(2) << kFirstCollectorBit, between(3s, 5s),
+                         between(3s, 6s)};
+    const auto parts = one_of<std::uint32_t>({kHostRuns, kHostsLinks, kHostLives, kHostHasPower});
+    const History history(scenario, 3, {zone, {parts, 4, 0s, 16s}});
+    misses += history.counted.size();
+    for (const auto& [place, outcome] : history.outcomes) {
+      ASSERT_FALSE(is_sure_miss(outcome))
+          << "segment " << place.second << ": " << history.describe();
+    }
+  }
+  EXPECT_GT(misses, 200);
+}
+
+TEST_F(Excuses, NorIsABriefCutJustAfterABriefPauseOfTheTowers) {
+  for (int trial = 0; trial < 500; ++trial) {
+    draw_run();
+    const Breakdown pause{kTowerRuns, kAll, between(0s, 5s), between(800ms, kAbsorbed)};
+    const Breakdown cut{kHostsLinks, 1, pause.from + pause.length + between(-200ms, 100ms),
+                        between(kStep, 1450ms)};
+    const History history(scenario, hosts, {pause, cut});
+    misses += history.lacking.size();
+    for (const auto& [place, outcome] : history.outcomes) {
+      ASSERT_FALSE(is_sure_miss(outcome))
+          << "segment " << place.second << ": " << history.describe();
+    }
+  }
+  EXPECT_GT(misses, 5);
+}
+
 }  // namespace
 }  // namespace layercast

@@ -175,7 +175,9 @@ void History::call_rolls() {
 }
 
 bool History::reaches(std::uint32_t host, std::uint32_t collector) const {
-  return works(kHostToCollectors | (collector == 0 ? kHostToFirstCollector : 0U), host) &&
+  return works(
+             kHostToCollectors | (collector == 0 ? kHostToFirstCollector : kHostToOtherCollectors),
+             host) &&
          works(kCollectorRuns, collector) && share_a_zone(host, kFirstCollectorBit + collector);
 }
 

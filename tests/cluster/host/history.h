@@ -52,7 +52,8 @@ enum Part : std::uint32_t {
   kNoSupervisor = 1 << 20,     // Meanwhile it has one, which no fault of its process stops.
   kOtherRelays = 1 << 21,      // Of those that it strikes, all read from the first alone.
   kHostToFirstCollector = 1 << 22,
-  kTimeToSpare = 1 << 23,  // Its phone needs a whole frame's time, as the last of a crowd does.
+  kHostToOtherCollectors = 1 << 23,
+  kTimeToSpare = 1 << 24,  // Its phone needs a whole frame's time, as the last of a crowd does.
 };
 // For a zone, the numbers of the bits that follow the hosts'.
 inline constexpr std::uint32_t kFirstCollectorBit = 8;

@@ -22,7 +22,7 @@ class SilentHost : public testing::Test {
 
   bool is_gone_in(std::uint32_t segment) const {
     const RunSettings settings{.scenario = {.segments = kSegments, .groups = {{.phones = 2}}},
-                               .hosts = 3};
+                               .hosts = hosts};
     Holdings holdings;
     holdings[{kFirstTowerWriter, 1}].add({0, kSegments});
     std::vector<Gaps> gaps(settings.hosts);
@@ -33,6 +33,7 @@ class SilentHost : public testing::Test {
     return ruled && ruled->outcome.absent == Absence::kGone;
   }
 
+  std::uint32_t hosts = 3;
   Sightings seen;
   std::vector<Incarnation> records{Incarnation{.id = 1}};
 };
@@ -41,6 +42,8 @@ TEST_F(SilentHost, MayBeFedByARelayWithNoPhonesThatNoCollectorHears) {
   seen.fed.add(Range::only(2));
   EXPECT_FALSE(is_gone_in(15));
   seen.roll.heard.add(Range::only(2));
+  EXPECT_FALSE(is_gone_in(15)) << "that may be only its supervisor";
+  seen.roll.heard.add(Range::only(as_relaying(2)));
   EXPECT_TRUE(is_gone_in(15));
 }
 
@@ -63,6 +66,34 @@ TEST_F(SilentHost, IsNotGoneFromWhatAParentSawItSealAfterItsGoodbye) {
   EXPECT_TRUE(is_gone_in(3));
   EXPECT_FALSE(is_gone_in(4));
   EXPECT_FALSE(is_gone_in(5));
+}
+
+// The other puts it on the roll.
+TEST_F(SilentHost, OrByOneThatOnlyAnotherWithNoPhonesFeeds) {
+  hosts = 4;
+  seen.fed.add(Range::only(2));
+  seen.roll.heard.add({2, 4});
+  seen.roll.heard.add(Range::only(as_fed(3)));
+  seen.roll.heard.add(Range::only(as_relaying(2)));
+  EXPECT_FALSE(is_gone_in(15));
+  seen.roll.heard.add(Range::only(as_relaying(3)));
+  EXPECT_TRUE(is_gone_in(15));
+}
+
+TEST_F(SilentHost, IsNotGoneIfItsMemoryRanShortAfterItsLastBatch) {
+  records.push_back({.id = 2, .mark = Incarnation::Mark{.of = 1, .short_of_memory_before = 1}});
+  EXPECT_TRUE(is_gone_in(15));
+  records.back().mark->short_of_memory_before = 2;
+  EXPECT_FALSE(is_gone_in(15));
+}
+
+TEST_F(SilentHost, MayBeFedByASilentOneThatARelayWithNoPhonesFeeds) {
+  seen.fed = RangeSet(Range::only(2));
+  seen.roll.heard.add(Range::only(as_relaying(2)));
+  seen.roll.heard.add(Range::only(as_fed(1)));
+  EXPECT_TRUE(is_gone_in(15));
+  seen.reported.remove(Range::only(1));
+  EXPECT_FALSE(is_gone_in(15));
 }
 
 }  // namespace

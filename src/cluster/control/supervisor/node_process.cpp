@@ -80,7 +80,7 @@ Descriptor place_node(ClusterDirectory& cluster, const NodeRequest& request) {
   return claim;
 }
 
-void run_node(const NodeRequest& request) {
+void run_node(const NodeRequest& request, const FailedStarts& failed_starts) {
   // A host answers for its time from here, however long its disk takes.
   const Instant started = BootClock::now();
   std::optional<PauseWatch> pauses{Scenario()};
@@ -118,7 +118,8 @@ void run_node(const NodeRequest& request) {
                             .network = network,
                             .metrics = metrics};
   const MetricsPage metrics_page(context);
-  const ProcessStart start{started, pauses->take_pause()};
+  const ProcessStart start{started, pauses->take_pause(), failed_starts.since(),
+                           failed_starts.length()};
   pauses.reset();
   const std::unique_ptr<Role> role = start_role(context, request, start);
   const StatusService status(context, *role);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "cluster/control/supervisor/failed_starts.h"
 #include "cluster/tower/tower.h"
 #include "core/base/files.h"
 
@@ -31,6 +32,6 @@ Descriptor place_node(ClusterDirectory& cluster, const NodeRequest& request);
 
 // Makes this process the node, until SIGTERM or SIGINT. kCutSignal cuts its network, and
 // kHealSignal heals it.
-void run_node(const NodeRequest& request);
+void run_node(const NodeRequest& request, const FailedStarts& failed_starts);
 
 }  // namespace layercast::inline control

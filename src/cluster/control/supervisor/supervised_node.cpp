@@ -72,10 +72,12 @@ void SupervisedNode::abort() {
 void SupervisedNode::start(const std::vector<int>& cpus) {
   if (child_ || down_.holds()) return;
   started_ = BootClock::now();
+  failed_starts_.note_try(started_);
   child_.emplace(Launch{.program = this_program(),
                         .image = kThisImage,
                         .arguments = command_line(request_),
                         .log = log_,
+                        .environment = failed_starts_.environment_for_child(),
                         .own_group = true,
                         .cpus = cpus});
   std::erase_if(groups_, [](pid_t group) { return kill(-group, 0) != 0; });
@@ -106,6 +108,8 @@ void SupervisedNode::check() {
   const std::optional<Ending> ending = child_ ? child_->poll() : std::nullopt;
   if (!ending) return;
   end_child();
+  ending->is_own_fault() ? failed_starts_.note_failure(BootClock::now())
+                         : failed_starts_.note_kill();
   const bool settled = BootClock::now() - started_ > kSettled;
   patience_ = settled ? 0ms : std::clamp(2 * patience_, kShortestWait, kLongestWait);
   start_after(patience_);
@@ -117,6 +121,7 @@ void SupervisedNode::strike(FaultKind kind, Duration length) {
     case FaultKind::kKill:
     case FaultKind::kRestart:
       end_child();
+      failed_starts_.note_kill();
       return apply_for(down_, length, [this] { start_after(0ms); });
     case FaultKind::kPause:
       signal_group(SIGSTOP);

@@ -63,6 +63,7 @@ class SupervisedNode {
 
   Loop& loop_;
   NodeRequest request_;
+  FailedStarts failed_starts_{request_.data_directory};
   Path log_;
   Died died_;
   std::vector<int> later_cpus_;

@@ -1,0 +1,93 @@
+#include "cluster/control/supervisor/failed_starts.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <fstream>
+#include <sstream>
+#include <utility>
+
+#include "cluster/collector/progress_record.h"
+#include "os/clock_reading.h"
+
+namespace layercast::inline control {
+namespace {
+
+constexpr const char* kVariable = "LAYERCAST_FAILED_STARTS";
+constexpr const char* kFile = "failed-starts";
+
+}  // namespace
+
+FailedStarts::FailedStarts(Path data_directory) : data_directory_(std::move(data_directory)) {
+  std::string line;
+  if (const char* handed = std::getenv(kVariable)) {
+    line = handed;
+  } else {
+    std::getline(std::ifstream(data_directory_ / kFile), line);
+  }
+  std::istringstream words(line);
+  std::uint64_t boot = 0;
+  std::int64_t since = 0;
+  std::int64_t length = 0;
+  std::int64_t until = 0;
+  std::int64_t idle = 0;
+  if (!(words >> idle >> since >> length >> until >> boot) || boot != boot_number()) return;
+  const bool is_sound = 0 <= since && since <= until && 0 <= length && length <= until - since &&
+                        Instant(Duration(until)) <= BootClock::now();
+  if (!is_sound || length == 0) return;
+  idle_since_ = FileTime(FileTime::duration(idle));
+  since_ = Instant(Duration(since));
+  length_ = Duration(length);
+  counted_until_ = Instant(Duration(until));
+  forget_if_it_has_run();
+}
+
+void FailedStarts::note_try(Instant now) {
+  forget_if_it_has_run();
+  length_ += now - counted_until_.value_or(now);
+  counted_until_ = now;
+  if (length_ == Duration::zero()) since_ = now;
+}
+
+void FailedStarts::note_failure(Instant now) {
+  if (!forget_if_it_has_run()) note_try(now);
+}
+
+void FailedStarts::note_kill() {
+  forget_if_it_has_run();
+  counted_until_.reset();
+}
+
+std::vector<std::string> FailedStarts::environment_for_child() const {
+  std::vector<std::string> variables{fmt::format("{}={}", kVariable, text())};
+  for (char** variable = environ; *variable != nullptr; ++variable)
+    variables.emplace_back(*variable);
+  return variables;
+}
+
+void FailedStarts::leave_word() const {
+  std::error_code ignored;
+  if (length_ == Duration::zero() || !exists(data_directory_ / kProgressFile, ignored)) return;
+  std::ofstream(data_directory_ / kFile) << text() << '\n';
+}
+
+// A disk that goes away, or comes back, does not show that.
+bool FailedStarts::forget_if_it_has_run() {
+  std::error_code is_lacking;
+  const FileTime written_at = last_write_time(data_directory_ / kProgressFile, is_lacking);
+  if (is_lacking && length_ == Duration::zero()) idle_since_ = FileTime::clock::now();
+  if (is_lacking || written_at <= std::exchange(idle_since_, written_at)) return false;
+  length_ = {};
+  counted_until_.reset();
+  return true;
+}
+
+// The boot comes last, so that a line which is cut short is void.
+std::string FailedStarts::text() const {
+  return fmt::format("{} {} {} {} {}", idle_since_.time_since_epoch().count(),
+                     since_.time_since_epoch().count(), length_.count(),
+                     counted_until_.value_or(Instant()).time_since_epoch().count(), boot_number());
+}
+
+}  // namespace layercast::inline control

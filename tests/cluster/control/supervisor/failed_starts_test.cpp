@@ -1,0 +1,61 @@
+#include "cluster/control/supervisor/failed_starts.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/collector/progress_record.h"
+#include "support/temporary_directory.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+
+class FailedStartsTest : public testing::Test {
+ protected:
+  void make_progress(Duration from_now) const {
+    write_file(data / kProgressFile, "");
+    last_write_time(data / kProgressFile, std::chrono::file_clock::now() + from_now);
+  }
+
+  void fail_for_a_second() {
+    starts.note_try(Instant(1s));
+    starts.note_failure(Instant(2s));
+  }
+
+  const TemporaryDirectory folder;
+  const Path data = folder / ".";
+  FailedStarts starts{data};
+};
+
+TEST_F(FailedStartsTest, CountTheWaitsBetweenThemButNoTimeAfterAKill) {
+  make_progress(-1min);
+  fail_for_a_second();
+  starts.note_try(Instant(3s));
+  starts.note_kill();
+  starts.note_try(Instant(60s));
+  EXPECT_EQ(starts.since(), Instant(1s));
+  EXPECT_EQ(starts.length(), 2s);
+}
+
+TEST_F(FailedStartsTest, EndOnceTheNodeHasRunAndNotWhenItsDiskComesBack) {
+  fail_for_a_second();
+  make_progress(-1min);
+  starts.note_try(Instant(3s));
+  EXPECT_EQ(starts.length(), 2s);
+  make_progress(1min);
+  starts.note_failure(Instant(60s));
+  starts.note_try(Instant(61s));
+  EXPECT_EQ(starts.length(), 0s);
+}
+
+TEST_F(FailedStartsTest, AreLeftForTheNextProcessUntilThen) {
+  make_progress(-1min);
+  fail_for_a_second();
+  starts.leave_word();
+  EXPECT_EQ(FailedStarts(data).length(), 1s);
+  make_progress(0s);
+  EXPECT_EQ(FailedStarts(data).length(), 0s);
+}
+
+}  // namespace
+}  // namespace layercast
