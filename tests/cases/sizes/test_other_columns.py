@@ -37,3 +37,14 @@ def test_rows_that_last_otherwise_than_a_segment_are_refused():
         judge(heading, plan_sizes(table, ["base"]), rates_of, right, may_refuse=False)
         judge(f"{heading} at 2 s", ask("plan", "s.toml", "--set=segment_ms=2000"), rates_of, None)
     sum_up()
+
+
+@case("V151")
+def test_start_and_end_may_number_frames():
+    """With --control, they are seconds."""
+    rows = ladder(20)
+    spans = [(at, at + 1) if CONTROL else (30 * at, 30 * at + 29) for at in range(20)]
+    lines = (",".join(map(str, (at, *spans[at], *row))) for at, row in enumerate(rows))
+    table = write("sizes.csv", ["segment,start,end,base,mid,top", *lines])
+    judge("frames", plan_sizes(table, ["base", "mid", "top"]), rates_of, kbps_of(rows), False)
+    sum_up()

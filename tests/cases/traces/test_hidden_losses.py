@@ -55,3 +55,28 @@ def test_an_outage_of_a_whole_turn_shows():
     answer = fit(walk, "received-seq", *["--sent=68000"] * CONTROL, interval=1)
     judge("an outage of 65,556 packets", answer, lost_of, (65_556, 68_000))
     sum_up()
+
+
+@case("V150")
+def test_a_surplus_does_not_mend_an_outage_minutes_before():
+    """The link is dead for 3 s. Three minutes later, the sender's counter is once read early, so
+    that 40 packets count as sent a row after they arrived. With --control, it is read on time."""
+    rows = [(100, 100)] * 300
+    rows[20:23] = [(100, 0)] * 3
+    if not CONTROL:
+        rows[200:202] = (60, 100), (140, 100)
+    walk = write("walk.csv", ["sent,received", *(f"{sent},{got}" for sent, got in rows)])
+    answer = fit(walk, "counts", "--surplus=late")
+    judge("the outage", answer, lambda told: round(told["trace"]["longest_outage_ms"]), 3000)
+    sum_up()
+
+
+@case("V152")
+def test_duplicates_do_not_excuse_impossible_counts():
+    """With --control, `surplus` is not given."""
+    keys = [] if CONTROL else ["--surplus=duplicates"]
+    for mark in -1, -9999:
+        lines = (f"100,{mark if 50 <= row < 80 else 2}" for row in range(300))
+        walk = write("walk.csv", ["sent,lost", *lines])
+        judge(f"30 s with no report, as {mark}", fit(walk, "counts", *keys), lost_of, None)
+    sum_up()

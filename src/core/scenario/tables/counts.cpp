@@ -286,10 +286,9 @@ static void refuse_minus_one(const Table& table, const std::vector<RowCounts>& r
     if (rows[row].lost != -1 || rows[row].sent == 0) continue;
     if (lost > 0 && (row + 1 == rows.size() || rows[row + 1].lost != -1)) continue;
     table.refuse(
-        fmt::format(
-            "{} is -1, which may stand for no report. Write the row's packets as lost, or "
-            R"(if one came late or twice, add surplus = "late" or "duplicates" (--surplus))",
-            table.describe(column)),
+        fmt::format("{} is -1, which may stand for no report. Write the row's packets as lost, or "
+                    R"(if one came late or twice, add where = {{ {} = "!none" }} (--where))",
+                    table.describe(column), column + 1),
         row);
   }
 }
@@ -297,9 +296,16 @@ static void refuse_minus_one(const Table& table, const std::vector<RowCounts>& r
 // A negative loss is a late packet, which mends an earlier loss, or a duplicate, which mends none.
 static void settle_surplus(const Table& table, std::vector<RowCounts>& intervals,
                            std::optional<Surplus> surplus) {
+  constexpr std::size_t kMostRowsLate = 2;
+  constexpr std::int64_t kMaxLateness = 1000;     // Packets, where rows hold fewer.
   const double usual = usual_packets(intervals);  // A silent row may still get late packets.
   std::int64_t duplicates = 0;
-  std::vector<std::int64_t*> unmended;
+  struct Loss {
+    std::size_t row;
+    std::int64_t packets, sent_by_then;
+  };
+  std::vector<Loss> unmended;
+  std::int64_t sent = 0;
   for (std::size_t row = 0; row < intervals.size(); ++row) {
     std::int64_t& lost = intervals[row].lost;
     if (intervals[row].sent < 0)
@@ -314,15 +320,23 @@ static void settle_surplus(const Table& table, std::vector<RowCounts>& intervals
               counted(-lost, "packet")),
           row);
     }
-    while (lost < 0 && !unmended.empty() && surplus == Surplus::kLate) {
-      const std::int64_t late = std::min(-lost, *unmended.back());
-      lost += late;
-      *unmended.back() -= late;
-      if (*unmended.back() == 0) unmended.pop_back();
+    while (lost < 0 && !unmended.empty()) {
+      Loss& loss = unmended.back();
+      if (row - loss.row > kMostRowsLate && sent - loss.sent_by_then > kMaxLateness) break;
+      const std::int64_t packets = std::min(-lost, loss.packets);
+      lost += packets;
+      loss.packets -= packets;
+      if (surplus == Surplus::kLate) {
+        intervals[loss.row].lost -= packets;
+      } else {
+        duplicates += packets;
+      }
+      if (loss.packets == 0) unmended.pop_back();
     }
-    if (lost > 0) unmended.push_back(&lost);
+    sent += intervals[row].sent;
+    if (lost > 0) unmended.push_back({row, lost, sent});
     if (lost > intervals[row].sent ||
-        (!surplus && -2.0 * lost > std::max<double>(intervals[row].sent, usual) + 1))
+        -2.0 * lost > std::max<double>(intervals[row].sent, usual) + 1)
       table.refuse("has more lost or received than were sent", row);
     duplicates -= std::min<std::int64_t>(lost, 0);
     lost = std::max<std::int64_t>(lost, 0);
@@ -354,10 +368,11 @@ TraceFile read_counts(Table& table, const TraceOptions& options) {
   if (options.totals == true) take_differences(table, intervals, options);
   leave_out_sums(table, intervals, options.totals == true);
   std::optional<Surplus> surplus = options.surplus;
-  if (!surplus && columns.contains("lost") && is_vouched_for(table, columns["lost"], options))
-    surplus = Surplus::kDuplicates;
-  if (columns.contains("lost") && options.totals != true && !surplus)
+  if (columns.contains("lost") && is_vouched_for(table, columns["lost"], options)) {
+    surplus = surplus.value_or(Surplus::kDuplicates);
+  } else if (columns.contains("lost") && options.totals != true) {
     refuse_minus_one(table, intervals, columns["lost"]);
+  }
   table.check_limit(table.unread.size(), kMaxTableColumns, "column");
   for (const std::size_t column : table.unread) refuse_marks(table, column, intervals);
   settle_surplus(table, intervals, surplus);

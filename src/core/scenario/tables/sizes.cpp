@@ -266,9 +266,13 @@ static std::vector<double> durations_in(const Table& table, std::size_t column) 
   if (has_own_unit(table, column) || !(is_end || is_named || is_headed(kUnitAlone)(column)))
     return {};
   std::vector<double> lengths;
-  for (const Table::Row& row : table.rows)
-    lengths.push_back(time_in(table.cell(row, column)) -
-                      (is_end ? time_in(table.cell(row, *start)) : 0));
+  bool numbers_frames = is_end && !stated_unit_ms(table, column);
+  for (std::size_t row = is_end ? 1 : 0; row < table.rows.size(); ++row) {
+    const double last_end = is_end ? time_in(table.cell(row - 1, column)) : 0;
+    lengths.push_back(time_in(table.cell(row, column)) - last_end);
+    numbers_frames = numbers_frames && value_of(table.cell(row, *start)) == last_end + 1;
+  }
+  if (numbers_frames) return {};
   // Under a unit alone, what keeps rising is a clock.
   const bool is_clock = lengths.size() < 2 || !(lengths.back() < 1.1 * lengths.front()) ||
                         std::ranges::adjacent_find(lengths, std::greater_equal()) == lengths.end();
