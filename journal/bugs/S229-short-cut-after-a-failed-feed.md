@@ -27,4 +27,5 @@ Any rule gives both one outcome, and only `in_doubt` is wrong for neither. The r
 
 ## Test
 
-`tests/cases`, case S229. It had demanded `cut_off`, and now demands `in_doubt`. The product is unchanged.
+`Excuses.AFailedFeedThatIsWholeAgainDuringAShortCutLeavesItsLastBlockInDoubt`, which replaces the case that demanded `cut_off`. The product is unchanged.
+On processes the answer hangs on the redial: a busy host hears nobody for that block's whole way, and is then `cut_off`.

@@ -421,5 +421,16 @@ TEST_F(Excuses, NorIsABriefCutJustAfterABriefPauseOfTheTowers) {
   EXPECT_GT(misses, 5);
 }
 
+// No node can tell this from a feed that was dead all along.
+TEST_F(Excuses, AFailedFeedThatIsWholeAgainDuringAShortCutLeavesItsLastBlockInDoubt) {
+  scenario = {.segments = 11, .budget = 20, .spread_ms = 750};
+  const History history(scenario, 2,
+                        {{kHostToTower | kHostToRelays, 1, 300ms, 3700ms},
+                         {kHostsLinks, 1, 3300ms, 4800ms},
+                         {kHostToTower | kHostToRelays, 1, 8s, 800ms}});
+  EXPECT_EQ(history.outcomes.at({0, 6}), (Outcome{0, Cause::kFeed, Absence::kCutOff}));
+  EXPECT_EQ(history.outcomes.at({0, 7}), (Outcome{0, Cause::kInDoubt}));
+}
+
 }  // namespace
 }  // namespace layercast
