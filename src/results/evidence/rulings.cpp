@@ -60,7 +60,8 @@ SegmentOutcomes Rulings::on(std::uint32_t segment, SegmentClaims claims,
     // No node knows of it. Its run may have been replaced before then, or have gone on after the
     // backup from which the towers that deny it were restored.
     if (format > kFormatOf05 && segment >= absences_.segments_recorded() &&
-        (while_down.doubt == Doubt::kNoTower || while_down.outcome.cause == Cause::kOffAir)) {
+        (while_down.doubt == Doubt::kNoTower ||
+         (format > kFormatOf06 && while_down.outcome.cause == Cause::kOffAir))) {
       return {.segment = segment, .hosts = std::vector<HostOutcomes>(settings_.hosts)};
     }
   }
