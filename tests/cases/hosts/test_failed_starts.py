@@ -3,7 +3,7 @@
 import fcntl
 import os
 
-from cases.harness.case import CONTROL, conclude
+from cases.harness.case import CONTROL, conclude, need
 from cases.harness.cluster import FORTY_PHONES, small_cluster
 from cases.harness.commands import faults, rows, summary
 from cases.marks import fault_case
@@ -49,3 +49,23 @@ def test_nor_do_those_of_a_host_with_no_supervisor():
     cluster.start("host-1")
     verdict = run.result()
     conclude(verdict["slowest_resume"] > 2, f"slowest_resume {verdict['slowest_resume']}")
+
+
+@fault_case("V160")
+def test_time_down_after_one_failed_start_is_no_slow_resumption():
+    """A host is killed. One start fails at once, since its directory is still locked, and nobody
+    tries again for 5 s. That start takes a moment.
+
+    With --control, no start fails.
+    """
+    cluster = small_cluster(2, FORTY_PHONES, supervised=False).start().serving()
+    run = cluster.run("run", "--segments=9").on_air()
+    run.at(1.5)
+    cluster.kill("host-1")
+    if not CONTROL:
+        cluster.start("host-1", prefix=["flock", cluster.data("host-1")])
+        need(cluster.nodes["host-1"].wait(4) == 4, "the start did not fail")
+    run.at(6.5)
+    cluster.start("host-1")
+    verdict = run.result()
+    conclude(verdict["slowest_resume"] <= 2, f"{verdict['verdict']}: {verdict['reasons']}")

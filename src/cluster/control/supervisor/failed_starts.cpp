@@ -16,12 +16,15 @@ namespace {
 
 constexpr const char* kVariable = "LAYERCAST_FAILED_STARTS";
 constexpr const char* kFile = "failed-starts";
+// Twice what the systemd unit waits before its next try.
+constexpr Duration kLongestRetry = std::chrono::seconds(2);
 
 }  // namespace
 
 FailedStarts::FailedStarts(Path data_directory) : data_directory_(std::move(data_directory)) {
   std::string line;
-  if (const char* handed = std::getenv(kVariable)) {
+  const char* handed = std::getenv(kVariable);
+  if (handed != nullptr) {
     line = handed;
   } else {
     std::getline(std::ifstream(data_directory_ / kFile), line);
@@ -39,7 +42,9 @@ FailedStarts::FailedStarts(Path data_directory) : data_directory_(std::move(data
   idle_since_ = FileTime(FileTime::duration(idle));
   since_ = Instant(Duration(since));
   length_ = Duration(length);
-  counted_until_ = Instant(Duration(until));
+  const Duration waited = BootClock::now() - Instant(Duration(until));
+  if (handed == nullptr && waited > kLongestRetry) untried_for_ = waited;
+  counted_until_ = Instant(Duration(until)) + untried_for_;
   forget_if_it_has_run();
 }
 
@@ -51,7 +56,9 @@ void FailedStarts::note_try(Instant now) {
 }
 
 void FailedStarts::note_failure(Instant now) {
-  if (!forget_if_it_has_run()) note_try(now);
+  if (forget_if_it_has_run()) return;
+  length_ += std::exchange(untried_for_, Duration::zero());
+  note_try(now);
 }
 
 void FailedStarts::note_kill() {
@@ -78,7 +85,7 @@ bool FailedStarts::forget_if_it_has_run() {
   const FileTime written_at = last_write_time(data_directory_ / kProgressFile, is_lacking);
   if (is_lacking && length_ == Duration::zero()) idle_since_ = FileTime::clock::now();
   if (is_lacking || written_at <= std::exchange(idle_since_, written_at)) return false;
-  length_ = {};
+  length_ = untried_for_ = Duration::zero();
   counted_until_.reset();
   return true;
 }

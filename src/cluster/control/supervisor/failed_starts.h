@@ -45,6 +45,8 @@ class FailedStarts {
   FileTime idle_since_ = FileTime::min();  // No progress was written after this.
   Instant since_;
   Duration length_{};
+  // Nothing tried to start it for so long. That was time down, unless this try fails too.
+  Duration untried_for_{};
   // Nothing unless the time from then on is the node's own.
   std::optional<Instant> counted_until_;
 };

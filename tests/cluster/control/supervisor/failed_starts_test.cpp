@@ -57,5 +57,19 @@ TEST_F(FailedStartsTest, AreLeftForTheNextProcessUntilThen) {
   EXPECT_EQ(FailedStarts(data).length(), 0s);
 }
 
+TEST_F(FailedStartsTest, CountALongWaitOnlyIfTheNextTryFailsToo) {
+  make_progress(-1min);
+  const Instant now = BootClock::now();
+  starts.note_try(now - 11s);
+  starts.note_failure(now - 10s);
+  starts.leave_word();
+  FailedStarts next(data);
+  const Instant tried = BootClock::now();
+  next.note_try(tried);
+  EXPECT_LE(next.length(), 1s + (tried - now));
+  next.note_failure(tried);
+  EXPECT_EQ(next.length(), 11s + (tried - now));
+}
+
 }  // namespace
 }  // namespace layercast
