@@ -18,7 +18,7 @@ With nothing on air, `stop` claimed no serial, and only towers told `run` of a s
 
 ## Cost
 
-A `stop` also ends a `run` that has stored its settings but is not yet on air.
+None, since [V163](V163-stop-just-before-air-time.md).
 
 ## Test
 

@@ -1,5 +1,6 @@
 """What becomes of a run that is stopped."""
 
+import re
 import signal
 import time
 
@@ -110,3 +111,22 @@ def test_towers_that_stop_wakes_after_the_last_deadline_still_confirm_the_decode
     time.sleep(2)
     verdict = cluster.fetch("drill", "--wait=8").json
     conclude(verdict["verdict"] == "kept", f"{verdict['verdict']}: {verdict['reasons']}")
+
+
+@fault_case("V163")
+def test_a_stop_that_finds_no_run_on_air_leaves_a_starting_one_its_operator():
+    """`run` stands still once a tower has its settings, which holds that moment open."""
+    cluster = small_cluster(2, FORTY_PHONES).start().serving()
+    run = cluster.run("run", "--segments=100")
+
+    def has_reached_a_tower():
+        named = re.search(r"It is run (\w{16})", run.said)
+        return named and named[1] in cluster.log("tower-1")
+
+    need(wait_for(has_reached_a_tower, 30, 0.002), "it did not start")
+    run.process.send_signal(signal.SIGSTOP)
+    stopped = as_json("stop", cluster.path).get("stopped")
+    run.process.send_signal(signal.SIGCONT)
+    time.sleep(1)
+    status = run.process.poll()
+    conclude(stopped or status is None, f"stopped {stopped}; the status of `run` is {status}")

@@ -46,7 +46,11 @@ class Stop {
 
     supervisors_.stop_faults();
     if (hears_both && on_air == nullptr) {
-      supervisors_.claim(serial_at_towers());
+      // A run that has yet to air may already have told its towers the time.
+      const auto has_aired = [this](const NodeState& tower) {
+        return tower.status.serial == serial_at_towers() && tower.status.airing.next_slot > 0;
+      };
+      if (std::ranges::any_of(towers_, has_aired)) supervisors_.claim(serial_at_towers());
       await_supervisors();
       // An earlier attempt may have left this undone.
       await_towers(std::numeric_limits<std::uint64_t>::max(), [](const NodeState& tower) {
