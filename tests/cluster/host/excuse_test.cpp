@@ -430,6 +430,10 @@ TEST_F(Excuses, AFailedFeedThatIsWholeAgainDuringAShortCutLeavesItsLastBlockInDo
                          {kHostToTower | kHostToRelays, 1, 8s, 800ms}});
   EXPECT_EQ(history.outcomes.at({0, 6}), (Outcome{0, Cause::kFeed, Absence::kCutOff}));
   EXPECT_EQ(history.outcomes.at({0, 7}), (Outcome{0, Cause::kInDoubt}));
+  for (const auto& [key, outcome] : history.outcomes) {
+    const auto [host, segment] = key;
+    EXPECT_TRUE(outcome.cause != Cause::kInDoubt || segment < 6 || (host == 0 && segment == 7));
+  }
 }
 
 }  // namespace

@@ -281,6 +281,8 @@ TEST_F(ReceiverPoolTest, AReceiverCountsOneWaveInItsPriorityEvenAfterItRanOutOfT
   start(1'000'000);  // So many hosts need waves, whatever the margin.
   keep_to(cpus);
   const pid_t pid = receivers().at(1);
+  const int lowered = std::min(getpriority(PRIO_PROCESS, 0) + 1, 19);
+  ASSERT_TRUE(soon([&] { return getpriority(PRIO_PROCESS, pid) == lowered; }));
   air_after_every_wave(0);
   expect_outcomes(run.simulate(0));
 
@@ -289,7 +291,7 @@ TEST_F(ReceiverPoolTest, AReceiverCountsOneWaveInItsPriorityEvenAfterItRanOutOfT
   air_after_every_wave(2);
   kill(pid, SIGCONT);
   expect_outcomes(run.simulate(2));
-  EXPECT_EQ(getpriority(PRIO_PROCESS, pid), std::min(getpriority(PRIO_PROCESS, 0) + 1, 19));
+  EXPECT_EQ(getpriority(PRIO_PROCESS, pid), lowered);
 }
 
 TEST_F(ReceiverPoolTest, OverdueWavesPlayNothingWhileTheirLaneIsTaken) {
