@@ -57,4 +57,4 @@ A loss of power is in doubt on a machine that is merely full.
 
 ## Test
 
-`tests/cases`, case J212. It had history A with no shortage beforehand, which no design can pass. Its memory now runs short first.
+`tests/cases`, case J212. It had history A with no shortage beforehand, which no design can pass. Its memory now runs short first, and the first form is [V132](V132-sudden-memory-kill-then-reboot.md).

@@ -29,3 +29,7 @@ and read as a power cut.
 ## Test
 
 `tests/cases`, case KA37. Case KA37b has a run that goes on.
+
+## Still open, with no case
+
+Snapshots of every disk that are rolled back in mid-run read as a loss of power.

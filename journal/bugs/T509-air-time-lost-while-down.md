@@ -22,3 +22,7 @@ The disk knows only whole blocks, so the rest of those that it had begun is left
 ## Test
 
 `tests/cases`, case T509.
+
+## Still open, with no case
+
+Blocks that had begun, and a tower on an empty disk, go uncounted.

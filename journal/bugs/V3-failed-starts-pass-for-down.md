@@ -31,3 +31,7 @@ Under `--once`, a start that cannot write to its directory, or that a signal end
 ## Test
 
 `tests/cases`, cases V3 and V3b. `FailedStartsTest`.
+
+## Still open, with no case
+
+Under `--once`, a start that cannot write its directory, or that a signal ends, leaves no word, and passes for time down.

@@ -25,3 +25,7 @@ None. Members that have restarted since the towers died know no run time, and th
 ## Test
 
 `tests/cases`, case V73.
+
+## Still open, with no case
+
+If the members have restarted since the towers died, the end is dated by the towers' return.

@@ -14,8 +14,10 @@ Only that disk knew that the host ran after the cut began.
 
 ## Why it is open
 
-No fix is possible. Had the host lost power as the cut began, every node would have got the same packets, and the disk would have the same bytes.
+For a snapshot that is rolled back, no fix is possible. Had the host lost power as the cut began, every node would have got the same packets, and the disk would have the same bytes.
 That gap must be `down`, and any rule gives both one verdict. What is hidden is bounded by the blocks that the host held, since it is absent from the others anyway.
+
+A plain copy, as in the case, shows in its files' times. Towers use that since KA37, and it is still to be tried for hosts.
 
 ## Test
 

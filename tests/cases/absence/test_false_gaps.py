@@ -170,8 +170,7 @@ def test_a_crash_is_not_dated_early():
     conclude(not down, f"{verdict['verdict']}: {down} outcomes of segment {PLAYED} are down")
 
 
-@fault_case("J212")
-def test_a_kill_for_memory_is_not_down_if_the_reboot_comes_first():
+def kill_for_memory_and_reboot(is_sudden):
     """A machine runs short of memory, the kernel kills its host, and it reboots before the node has
     started again. The time since the death must not count as `down`.
 
@@ -187,8 +186,9 @@ def test_a_kill_for_memory_is_not_down_if_the_reboot_comes_first():
     for file, place in zip(set_machine(0, first_boot), ("vmstat", "sys/kernel/random/boot_id")):
         subprocess.run(["mount", "--bind", file, f"/proc/{place}"], check=True)
     run = cluster.start().air("run", "--segments=10", wait_s=30)
-    memory = write("meminfo", ["MemTotal: 400000000 kB", "MemAvailable: 8000000 kB"])
-    subprocess.run(["mount", "--bind", memory, "/proc/meminfo"], check=True)
+    if not is_sudden:
+        memory = write("meminfo", ["MemTotal: 400000000 kB", "MemAvailable: 8000000 kB"])
+        subprocess.run(["mount", "--bind", memory, "/proc/meminfo"], check=True)
     run.at(3.5)
     with cluster.killed("host-1"):
         set_machine(1, first_boot)
@@ -201,6 +201,16 @@ def test_a_kill_for_memory_is_not_down_if_the_reboot_comes_first():
         verdict["verdict"] != "kept",
         f"{verdict['verdict']}; absent {verdict['absences']}; present {verdict['causes']}",
     )
+
+
+@fault_case("J212")
+def test_a_kill_for_memory_is_not_down_if_the_reboot_comes_first():
+    kill_for_memory_and_reboot(is_sudden=False)
+
+
+@fault_case("V132")
+def test_nor_is_one_that_no_shortage_foretold():
+    kill_for_memory_and_reboot(is_sudden=True)
 
 
 @fault_case("J32")

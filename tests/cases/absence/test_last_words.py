@@ -3,9 +3,10 @@
 import signal
 import time
 
-from cases.harness.case import TMP, conclude, need, write
+from cases.harness.case import CONTROL, TMP, conclude, enter_namespaces, need, write
 from cases.harness.cluster import FORTY_PHONES, TOWERS, small_cluster
 from cases.harness.commands import fault, outcomes, summary
+from cases.harness.runs import STAND
 from cases.marks import fault_case
 
 HOSTS = ("host-1", "host-2", "host-3")
@@ -91,3 +92,21 @@ def test_a_host_that_starts_before_the_back_end_accounts_for_an_earlier_run():
 @fault_case("V11")
 def test_also_after_a_reboot_has_voided_the_towers_saved_clocks():
     fetch_after_an_early_start(reboots=True)
+
+
+@fault_case("V64")
+def test_a_host_that_left_stays_gone_while_all_collectors_restart():
+    enter_namespaces()
+    cluster = small_cluster(2, STAND).start()
+    run = cluster.run("run", "--segments=15").on_air()
+    run.at(2)
+    cluster.stop("host-2")
+    if not CONTROL:
+        collectors = "collector-1", "collector-2", "collector-3"
+        run.at(7)
+        cluster.kill(*collectors)
+        run.at(10)
+        cluster.start(*collectors)
+    result = run.result()
+    need(result["absences"].get("gone"), "the host never counted as gone")
+    conclude("in_doubt" not in result["causes"], f"{run.verdict}: {result['causes']}")

@@ -130,3 +130,21 @@ def test_a_stop_that_finds_no_run_on_air_leaves_a_starting_one_its_operator():
     time.sleep(1)
     status = run.process.poll()
     conclude(stopped or status is None, f"stopped {stopped}; the status of `run` is {status}")
+
+
+@fault_case("V75")
+def test_hosts_that_the_next_run_wakes_account_for_their_whole_gap():
+    """Faults kill every node. With --control, they end by themselves under their own `run`."""
+    cluster = small_cluster(2, FORTY_PHONES).start().serving()
+    struck = faults(*[(1, "kill", name, 7 if CONTROL else 60) for name in cluster.names])
+    run = cluster.run("drill", "--segments=18", struck).on_air()
+    if CONTROL:
+        run.wait()
+    else:
+        run.at(6)
+        run.kill()
+        cluster.run("next", "--segments=2").wait()
+    cluster.fetch("drill", "--wait=3")
+    segments = {row.segment for row in rows(run.out) if row.phone == 0}
+    holes = sorted(set(range(max(segments, default=0))) - segments)
+    conclude(not holes, f"host-1 has rows for {sorted(segments)}, and none for {holes}")
