@@ -20,3 +20,14 @@ Planning is dearer where sizes vary or phones move, since figures now cover the 
 its dearest segment is now timed.
 
 Not measured this way: `import`, which [decodes every piece](bugs/T601-intra-refresh.md), and the cluster's added syncs and links. The bugs' files give those.
+
+## Again at 773f661b
+
+Three alternating runs of each commit, on 32 cores that ran nothing else.
+
+| | c1d3c1c7 | 773f661b |
+|---|---|---|
+| CPU to plan `full-match.toml` | 8.9, 8.9, 9.0 s | 13.2, 13.7, 14.3 s |
+| CPU to plan `three-cameras.toml` | 19.7, 20.0, 20.3 s | 26.6, 27.2, 28.0 s |
+| The crowd of `run kestrel-arena.toml --fit`, in thousands | 400, 400, 400 | 400, 380, 410 |
+| That run of 6 segments, which was always `kept` | 11.3, 11.5, 11.4 s | 11.6, 11.3, 11.7 s |
