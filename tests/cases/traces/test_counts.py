@@ -237,9 +237,10 @@ def test_a_negative_loss_takes_back_no_old_losses():
     )
     judge(
         "an outage of 4 s, then 25 minutes with some duplicates",
-        fit(write("c.csv", rows), "counts", "--totals=false"),
+        fit(write("c.csv", rows), "counts", "--totals=false", "--surplus=late"),
         lost_of,
         (1000, 378500),
+        may_refuse=False,
         is_near=is_enough,
     )
     losses = [draw.randrange(15, 35) for _ in range(300)]
@@ -376,7 +377,7 @@ def test_a_late_poll_is_no_outage_where_the_rate_varies():
         return fit(file, "counts", *options), lost_of, (sum(sent) // 50, sum(sent))
 
     control(*walk([0, 0, 600]))
-    judge("three quiet seconds in one poll", *walk([0, 0, 400]))
+    judge("three quiet seconds in one poll", walk([0, 0, 400])[0], lost_of, None)
     judge("with the key", *walk([0, 0, 400], "--late-polls"), may_refuse=False)
     for stall, key in ([0, 0, 400], "--late-polls=false"), ([0, 0, 0, 200], "--late-polls"):
         answer, _, logged = walk(stall, key)
@@ -395,7 +396,8 @@ def test_late_packets_do_not_stay_lost():
         file = write("walk.csv", ["sent,lost", *(f"200,{lost}" for lost in losses)])
         return fit(file, "counts", *options), lost_of, (50, 200 * len(losses))
 
-    judge("two are late for three rows", *walk(3))
+    control(*walk(1, "--surplus=late"))
+    judge("two are late for three rows", walk(3)[0], lost_of, None)
     judge("with the key", *walk(3, "--surplus=late"), may_refuse=False)
     totals = write("totals.csv", ["sent,lost", *(f"{200 * n},{n % 2 * 2}" for n in range(1, 61))])
     answer = fit(totals, "counts", "--totals", "--surplus=late")
