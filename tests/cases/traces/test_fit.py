@@ -222,7 +222,7 @@ def test_a_typed_option_takes_effect_or_is_refused():
     )
     judge(
         "--where status=!time-out, which no row has",
-        fit("t.csv", "received-seq", "--where", "status=!time-out"),
+        fit("t.csv", "received-seq", "--where", "status=!time-out", "--sent=3000"),
         lost_of,
         None,
     )

@@ -45,7 +45,8 @@ def test_marks_of_lost_packets_show():
         draw = random.Random(1)
         cells = (draw.choice(marks) if seq in LOST else measure(draw) for seq in range(PACKETS))
         rows = (f"{seq},{cell}" for seq, cell in enumerate(cells))
-        return fit(write("walk.csv", [f"seq,{heading}", *rows]), "received-seq", "--column=seq")
+        file = write("walk.csv", [f"seq,{heading}", *rows])
+        return fit(file, "received-seq", "--column=seq", f"--sent={PACKETS}")
 
     def round_trip(draw):
         return round(draw.lognormvariate(3, 0.3), 1)
@@ -101,9 +102,8 @@ def test_a_heading_with_dots_still_marks_loss():
 
     def read(heading, *options):
         rows = (f"{at},{int(at in LOST)}" for at in range(1000))
-        return fit(
-            write("a.csv", [f"seq,{heading}", *rows]), "received-seq", "--column=seq", *options
-        )
+        file = write("a.csv", [f"seq,{heading}", *rows])
+        return fit(file, "received-seq", "--column=seq", "--sent=1000", *options)
 
     control(read("loss.marker", "--where=2=0"), lost_of, RIGHT)
     for heading in "loss.marker", "dropped.after.retries", "failed.after.retry":
@@ -123,7 +123,8 @@ def test_lost_packets_with_rows_of_their_own_count():
 
     def marked(heading, arrived, mark):
         return read(
-            [f"seq,{heading}"] + [f"{i},{mark if i in lost else arrived(i)}" for i in range(3000)]
+            [f"seq,{heading}"] + [f"{i},{mark if i in lost else arrived(i)}" for i in range(3000)],
+            "--sent=3000",
         )
 
     gaps = ["time,seq,rssi"] + [
@@ -158,7 +159,7 @@ def test_lost_packets_with_rows_of_their_own_count():
     rows = ["seq,status"] + [f"{i},{'timeout' if i >= 2400 else 'ok'}" for i in range(3000)]
     judge(
         "the offered `where`, and an outage at the end",
-        read(rows, "--where", "status=ok"),
+        read(rows, "--where", "status=ok", "--first=0"),
         lost_of,
         (600, 3000),
     )
@@ -187,7 +188,7 @@ def test_status_codes_of_lost_packets_are_no_arrivals():
     def walk(heading, arrived, lost, *options):
         rows = (f"{seq},{lost if seq in LOST else arrived()}" for seq in range(3000))
         file = write("walk.csv", [f"seq,{heading}", *rows])
-        return fit(file, "received-seq", "--column=seq", *options)
+        return fit(file, "received-seq", "--column=seq", "--sent=3000", *options)
 
     control(walk("status", lambda: 200, 404, "--where=status=200"), lost_of, RIGHT)
     for good, bad in (
@@ -257,7 +258,8 @@ def test_a_heading_that_speaks_of_loss_counts():
 
     def read(heading):
         rows = (f"{at},{int(at in LOST)}" for at in range(15_000))
-        return fit(write("walk.csv", [f"seq,{heading}", *rows]), "received-seq", "--column=seq")
+        file = write("walk.csv", [f"seq,{heading}", *rows])
+        return fit(file, "received-seq", "--column=seq", "--sent=15000")
 
     need(read("failed")["status"] == 2, "a plain mark is not refused")
     for heading in "loss_marker", "retry_failed", "dropped_after_retries":
@@ -272,9 +274,13 @@ def test_a_list_of_lost_packets_is_no_list_of_arrivals():
     arrived = [str(i) for i in range(3000) if i not in lost]
     control(fit(write("t.csv", ["seq", *arrived]), "received-seq"), lost_of, (300, 3000))
     for heading in ("lost_seq", "Missing packets", "droppedSeq"):
-        for name, numbers in (("one outage", range(1000, 1300)), ("single losses", sorted(lost))):
+        for name, numbers, *options in (
+            ("one outage", range(1000, 1300), "--sent=300"),
+            ("single losses", sorted(lost)),
+        ):
             table = write("t.csv", [heading, *map(str, numbers)])
-            judge(f"{heading}, {name}", fit(table, "received-seq"), lost_of, None)
+            answer = fit(table, "received-seq", *options)
+            judge(f"{heading}, {name}", answer, lost_of, None)
     sum_up()
 
 

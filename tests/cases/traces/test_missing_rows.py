@@ -201,7 +201,7 @@ def test_a_file_with_missing_or_doubled_rows_is_not_whole():
     rows = ["No.,seq"] + [f"{row + 1},{5000 + i}" for row, i in enumerate(got)]
     judge(
         "frame numbers, beside numbers that skip",
-        fit(write("t.csv", rows), "received-seq", "--column", "No."),
+        fit(write("t.csv", rows), "received-seq", "--column", "No.", f"--sent={len(got)}"),
         lost_of,
         (300, 3000),
     )
