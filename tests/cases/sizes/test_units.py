@@ -11,9 +11,23 @@ from cases.harness.tables import (
     lost_of,
     plan_sizes,
     rates_of,
+    record,
     sum_up,
 )
 from cases.marks import case
+
+# Sizes that are only tiny are refused too, "as sizes in kB or another unit would".
+NAMES_A_UNIT = "or another unit;"
+
+
+def judge_unit(name, answer):
+    """Only a refusal for the unit that the table names will do."""
+    error = answer.get("error", "not refused")
+    record(name, answer["status"] == 2 and NAMES_A_UNIT in error, error)
+
+
+def is_refused_for_its_unit(done):
+    return done.returncode == 2 and NAMES_A_UNIT in done.stderr
 
 
 @case("B341")
@@ -55,13 +69,17 @@ loss = 0.01
 """
     ROWS = [f"{90 + row * 37 % 23},{260 + row * 53 % 71}" for row in range(12)]
 
-    def is_read(heading):
+    def plan(heading):
         names = [heading.format(layer) for layer in ("Base", "Top")]
         write("sizes.csv", [",".join(names), *ROWS])
-        return call("plan", write("s.toml", SCENARIO.format(*names))).returncode != 2
+        return call("plan", write("s.toml", SCENARIO.format(*names)))
 
-    need(is_read("{}Bytes") and not is_read("{}KB"), "the controls failed")
-    read = [one for one in ("{}KBPerSegment", "sizeKB{}", "kB{}", "KiB{}") if is_read(one)]
+    need(
+        plan("{}Bytes").returncode != 2 and is_refused_for_its_unit(plan("{}KB")),
+        "the controls failed",
+    )
+    HEADINGS = "{}KBPerSegment", "sizeKB{}", "kB{}", "KiB{}"
+    read = [one for one in HEADINGS if not is_refused_for_its_unit(plan(one))]
     conclude(not read, f"read as bytes: {[one.format('Base') for one in read]}")
 
 
@@ -80,15 +98,16 @@ loss = 0.01
     ROWS = [f"{90 + row * 37 % 23},{260 + row * 53 % 71}" for row in range(12)]
     TITLES = ["# Final 2024, kB per segment", "# Encoder run 3. KB per segment", "# unit: 1 kB"]
 
-    def is_read(title):
+    def plan(title):
         write("sizes.csv", [title, "layer1,layer2", *ROWS])
-        return call("plan", write("s.toml", SCENARIO)).returncode != 2
+        return call("plan", write("s.toml", SCENARIO))
 
     need(
-        is_read("# Final 2024, in bytes") and not is_read("# Final, kB per segment"),
+        plan("# Final 2024, in bytes").returncode != 2
+        and is_refused_for_its_unit(plan("# Final, kB per segment")),
         "the controls failed",
     )
-    read = [title for title in TITLES if is_read(title)]
+    read = [title for title in TITLES if not is_refused_for_its_unit(plan(title))]
     conclude(not read, f"read as bytes under {read}")
 
 
@@ -144,7 +163,7 @@ def test_a_unit_in_camel_case_is_refused():
         ("_pkts", 1 / 1000),
         ("Bits", 8),
     ):
-        judge("base" + unit, read(unit, factor), rates_of, None)
+        judge_unit("base" + unit, read(unit, factor))
     sum_up()
 
 
@@ -161,7 +180,7 @@ def test_another_unit_is_refused_wherever_it_is_named():
 
     control(table("bytes{}", 1), rates_of, kbps_of(ROWS))
     for form in "kb{}", "kbytes{}", "L{} (K)", "l{}_datarate", "npkts{}":
-        judge(form, table(form, 1 / 1000), rates_of, None)
-    judge("L1 (b/s)", table("L{} (b/s)", 8), rates_of, None)
-    judge("a column that says kB", table("L{}", 1 / 1000, "kB"), rates_of, None)
+        judge_unit(form, table(form, 1 / 1000))
+    judge_unit("L1 (b/s)", table("L{} (b/s)", 8))
+    judge_unit("a column that says kB", table("L{}", 1 / 1000, "kB"))
     sum_up()
