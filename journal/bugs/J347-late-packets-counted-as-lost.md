@@ -25,7 +25,7 @@ also right for a broadcast, since a packet that is three seconds late has missed
 
 ## Fix
 
-We no longer choose. The file is refused until `surplus` is given. With `late`, a surplus mends the nearest earlier losses, up to 1,000 packets back. Beside
+We no longer choose. The file is refused until `surplus` is given. With `late`, a surplus mends the nearest earlier losses, up to 5 s and 1,000 packets back. Beside
 `totals = true`, the key also lets a total of losses fall.
 
 ## Cost

@@ -13,12 +13,15 @@ The fix of J347 set no limit to lateness.
 
 ## Fix
 
-A packet may be two rows late, or 1,000 packets as among sequence numbers. Beyond that it is a duplicate.
+A packet may be two rows late, or more if that is within both 5 s and 1,000 packets. Beyond that it is a duplicate.
+A bound in packets alone was not enough: at 10 packets a second, it is 100 s.
 
 ## Cost
 
-None.
+A packet that truly is later stays lost.
 
 ## Test
 
 `tests/cases`, case V150.
+
+TO RUN: V150, J347 and F4, with the bound of 5 s.

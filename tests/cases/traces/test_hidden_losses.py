@@ -59,15 +59,17 @@ def test_an_outage_of_a_whole_turn_shows():
 
 @case("V150")
 def test_a_surplus_does_not_mend_an_outage_minutes_before():
-    """The link is dead for 3 s. Three minutes later, the sender's counter is once read early, so
-    that 40 packets count as sent a row after they arrived. With --control, it is read on time."""
-    rows = [(100, 100)] * 300
-    rows[20:23] = [(100, 0)] * 3
-    if not CONTROL:
-        rows[200:202] = (60, 100), (140, 100)
-    walk = write("walk.csv", ["sent,received", *(f"{sent},{got}" for sent, got in rows)])
-    answer = fit(walk, "counts", "--surplus=late")
-    judge("the outage", answer, lambda told: round(told["trace"]["longest_outage_ms"]), 3000)
+    """The link is dead for 3 s. Over a minute later, the sender's counter is once read early, so
+    that packets count as sent a row after they arrived. With --control, it is read on time."""
+    for rate, at, early in (100, 200, 40), (10, 110, 4):
+        rows = [(rate, rate)] * 300
+        rows[20:23] = [(rate, 0)] * 3
+        if not CONTROL:
+            rows[at : at + 2] = (rate - early, rate), (rate + early, rate)
+        walk = write("walk.csv", ["sent,received", *(f"{sent},{got}" for sent, got in rows)])
+        answer = fit(walk, "counts", "--surplus=late")
+        name = f"the outage, at {rate} packets a second"
+        judge(name, answer, lambda told: round(told["trace"]["longest_outage_ms"]), 3000)
     sum_up()
 
 

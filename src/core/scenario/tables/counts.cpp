@@ -295,9 +295,11 @@ static void refuse_minus_one(const Table& table, const std::vector<RowCounts>& r
 
 // A negative loss is a late packet, which mends an earlier loss, or a duplicate, which mends none.
 static void settle_surplus(const Table& table, std::vector<RowCounts>& intervals,
-                           std::optional<Surplus> surplus) {
+                           std::optional<Surplus> surplus, double interval_ms) {
   constexpr std::size_t kMostRowsLate = 2;
-  constexpr std::int64_t kMaxLateness = 1000;     // Packets, where rows hold fewer.
+  // It may be more rows late, within both of these.
+  constexpr std::int64_t kMostPacketsLate = 1000;
+  constexpr double kMostMsLate = 5000;
   const double usual = usual_packets(intervals);  // A silent row may still get late packets.
   std::int64_t duplicates = 0;
   struct Loss {
@@ -322,7 +324,10 @@ static void settle_surplus(const Table& table, std::vector<RowCounts>& intervals
     }
     while (lost < 0 && !unmended.empty()) {
       Loss& loss = unmended.back();
-      if (row - loss.row > kMostRowsLate && sent - loss.sent_by_then > kMaxLateness) break;
+      const std::size_t rows_late = row - loss.row;
+      const bool is_recent = sent - loss.sent_by_then <= kMostPacketsLate &&
+                             static_cast<double>(rows_late) * interval_ms <= kMostMsLate;
+      if (rows_late > kMostRowsLate && !is_recent) break;
       const std::int64_t packets = std::min(-lost, loss.packets);
       lost += packets;
       loss.packets -= packets;
@@ -375,7 +380,7 @@ TraceFile read_counts(Table& table, const TraceOptions& options) {
   }
   table.check_limit(table.unread.size(), kMaxTableColumns, "column");
   for (const std::size_t column : table.unread) refuse_marks(table, column, intervals);
-  settle_surplus(table, intervals, surplus);
+  settle_surplus(table, intervals, surplus, options.interval_ms);
   TraceFile trace = replay_of(intervals, table, options);
   trace.column = fmt::to_string(fmt::join(described, ", "));
   if (options.totals == true) trace.join.totals = last;
