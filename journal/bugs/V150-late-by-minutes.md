@@ -23,5 +23,3 @@ A packet that truly is later stays lost.
 ## Test
 
 `tests/cases`, case V150.
-
-TO RUN: V150, J347 and F4, with the bound of 5 s.

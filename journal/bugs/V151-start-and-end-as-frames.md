@@ -24,5 +24,3 @@ Rows of 0 to 99 ms in segments of a second still pass for frames, and so do incl
 ## Test
 
 `tests/cases`, case V151.
-
-TO RUN: V151, V122, V54 and `TableTimes`, with pts and milliseconds.

@@ -30,7 +30,7 @@ class Lister:
     def __init__(self, build: Path) -> None:
         self.commands: dict[str, str] = {}
         environment = f"LAYERCAST={build / 'layercast'}", f"LAYERCAST_BUILD={build}"
-        pytest_ = sys.executable, "-m", "pytest", "-q", "-rsx"
+        pytest_ = HERE / "in-own-folder", sys.executable, "-m", "pytest", "-q", "-rsx"
         self._start = HERE / "on-own-cores", "env", f"--chdir={ROOT}", *environment, *pytest_
 
     def pytest_itemcollected(self, item: pytest.Function) -> None:
