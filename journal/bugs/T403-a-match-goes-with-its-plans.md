@@ -21,3 +21,5 @@ That takes as long as the towers' planning did, and needs the run's video. Case 
 
 ## Test
 `StoreClientTest.ARunOutlastsItsPlans`, and the model in `kept_runs_test.cpp`.
+
+This cured the planted bug `next-run-deletes-plans`, so CI failed at 773f661b. That patch now hides its deletion too.
