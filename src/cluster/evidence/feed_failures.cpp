@@ -26,14 +26,14 @@ std::optional<FeedFailures::Failure> FeedFailures::at_the_start(std::uint32_t fi
 }
 
 std::optional<FeedFailures::Failure> FeedFailures::note(const RangeSet& lacking, Instant origin,
-                                                        Instant now) {
+                                                        Instant now, bool is_leaving) {
   const SlotNumber oldest = lacking.empty() ? schedule_.end() : lacking.ranges().front().begin;
   const Instant due = origin + schedule_.send_time(oldest);
   // A process that is catching up is not failed by a feed that keeps bringing something.
   const bool is_backlog = due < learnt_at_;
   const Duration waited = is_backlog ? log_.time_dry_since(learnt_at_) : log_.time_here_since(due);
 
-  const bool fails = !lacking.empty() && waited >= kLongestWait;
+  const bool fails = !lacking.empty() && waited >= kLongestWait && (failed_from_ || !is_leaving);
   is_behind_ = (!lacking.empty() && waited >= schedule_.lead() / 2) ||
                (is_behind_ && !lacking.empty() && now - due >= schedule_.lead() / 2);
   const std::uint32_t segments = schedule_.segment_of(schedule_.end());

@@ -23,8 +23,10 @@ class FeedFailures {
 
   // Call it several times a second, with the slots that the host lacks of the blocks that have not
   // ended. A failure begins when one of them has been due for 1.3 s, not counting a long
-  // time away. It is returned then, and once more when it ends.
-  std::optional<Failure> note(const RangeSet& lacking, Instant origin, Instant now);
+  // time away. It is returned then, and once more when it ends. None begins for a host that
+  // is leaving: it stays only to deliver its reports, and might not see the failure end.
+  std::optional<Failure> note(const RangeSet& lacking, Instant origin, Instant now,
+                              bool is_leaving = false);
 
   // At the last call, from the oldest block on air to the first that lacked a slot.
   Range fed() const { return fed_; }

@@ -289,7 +289,7 @@ class Host final : public Role {
     // First, so that a block which ends meanwhile does not pass for whole.
     const RangeSet lacking = feed_.lacking();
     const Instant now = BootClock::now();
-    mark(feed_failures_->note(lacking, origin(now), now));
+    mark(feed_failures_->note(lacking, origin(now), now, is_leaving_));
     watch_.log().note_feed_behind(feed_failures_->is_behind());
     reporter_.note_fed(feed_failures_->fed());
     // The mark may then die with the process.

@@ -46,15 +46,24 @@ def test_so_does_a_goodbye():
     conclude_that_the_misses_stand(run)
 
 
-@fault_case("KA1")
-def test_a_host_that_is_asked_to_end_in_a_short_cut_delivers_all():
-    """No supervisor knows of the cut, so it lasts its 1.2 s."""
+def end_a_host_in_a_cut(heals_at_s):
+    """No supervisor knows of the cut, so it lasts its time."""
     cluster = small_cluster(3, scenario(), supervised=False).start().serving()
     run = cluster.run("run", "--segments=9").on_air()
-    for at_s, number in (3, CUT), (3.6, signal.SIGTERM), (4.2, HEAL):
+    for at_s, number in (3, CUT), (3.6, signal.SIGTERM), (heals_at_s, HEAL):
         run.at(at_s)
         cluster.nodes["host-2"].send_signal(number)
     conclude_that_it_left_no_doubt(run)
+
+
+@fault_case("KA1")
+def test_a_host_that_is_asked_to_end_in_a_short_cut_delivers_all():
+    end_a_host_in_a_cut(heals_at_s=4.2)
+
+
+@fault_case("V134")
+def test_also_if_it_is_back_in_touch_only_when_its_slots_are_overdue():
+    end_a_host_in_a_cut(heals_at_s=4.32)
 
 
 @fault_case("T211")

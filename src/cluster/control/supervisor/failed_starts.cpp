@@ -63,6 +63,7 @@ void FailedStarts::note_failure(Instant now) {
 
 void FailedStarts::note_kill() {
   forget_if_it_has_run();
+  untried_for_ = {};
   counted_until_.reset();
 }
 

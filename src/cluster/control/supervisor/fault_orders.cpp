@@ -54,8 +54,9 @@ void FaultOrders::obey(const std::weak_ptr<Link>& sender, std::string_view messa
   wire::FaultOrder order;
   if (!order.ParseFromArray(message.data(), message.size())) return;
   // The store gives a run its serial, and an earlier run's faults may be keeping it down.
+  if (order.stops()) stopper_ = sender;
   if (order.serial() == kNoSerial) {
-    (order.stops() ? stopper_ : suitor_) = sender;
+    if (!order.stops()) suitor_ = sender;
     return;
   }
   if (order.serial() < serial_) return;
