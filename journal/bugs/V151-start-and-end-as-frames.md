@@ -13,13 +13,11 @@ The fix of V122 took the end less the start for a length.
 
 ## Fix
 
-The length is the step from end to end. If each start is one past the last end, they number frames, unless that makes over 124 a second
-and they may be milliseconds. Bare lengths may also be the pts of an MP4 file: 12,288, 12,800 or 15,360 a second.
+The length is the step from end to end. If each start is one past the last end, they number frames.
 
 ## Cost
 
-Times in any other unit of their own still need `ticks` in the heading, as do the frames of a faster video.
-Rows of 0 to 99 ms in segments of a second still pass for frames, and so do inclusive seconds.
+Times in a unit of their own still need `ticks` in the heading.
 
 ## Test
 

@@ -250,14 +250,8 @@ static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>&
   }
 }
 
-// Whether a row spans more than any video has frames, but no more than a segment has milliseconds.
-static bool spans_milliseconds(double span, double segment_ms) {
-  constexpr double kMostFramesAMs = 0.124, kLongestSegmentMs = 10'000;
-  return span > kMostFramesAMs * segment_ms && span <= kLongestSegmentMs;
-}
-
 // How long each row lasts, if the column says so by itself, or as the end to another's start.
-static std::vector<double> durations_in(const Table& table, std::size_t column, double segment_ms) {
+static std::vector<double> durations_in(const Table& table, std::size_t column) {
   const auto is_headed = [&](const char* pattern) {
     return [&table, pattern](std::size_t at) { return mentions(table.label(at), pattern); };
   };
@@ -278,44 +272,32 @@ static std::vector<double> durations_in(const Table& table, std::size_t column, 
     lengths.push_back(time_in(table.cell(row, column)) - last_end);
     numbers_frames = numbers_frames && value_of(table.cell(row, *start)) == last_end + 1;
   }
+  if (numbers_frames) return {};
   // Under a unit alone, what keeps rising is a clock.
   const bool is_clock = lengths.size() < 2 || !(lengths.back() < 1.1 * lengths.front()) ||
                         std::ranges::adjacent_find(lengths, std::greater_equal()) == lengths.end();
   if (!is_end && !is_named && is_clock) return {};
   std::erase_if(lengths, [](double length) { return !(length > 0); });
-  if (lengths.empty() || (numbers_frames && !spans_milliseconds(median(lengths), segment_ms)))
-    return {};
   // Those of a range of bytes differ from row to row.
-  if (is_end && 2 * std::ranges::count_if(lengths,
-                                          [usual = median(lengths)](double length) {
-                                            return std::abs(length - usual) <= usual / 100;
-                                          }) <=
-                    std::ssize(lengths))
+  if (is_end && !lengths.empty() &&
+      2 * std::ranges::count_if(lengths,
+                                [usual = median(lengths)](double length) {
+                                  return std::abs(length - usual) <= usual / 100;
+                                }) <=
+          std::ssize(lengths))
     return {};
   return lengths;
 }
 
-// Whether it is a segment in the pts of an MP4 file at 24, 25 or 30 frames a second, or twice that.
-static bool is_segment_in_pts(double length, double segment_ms) {
-  constexpr std::array kTicksAMs{12.288, 12.8, 15.36};
-  return std::ranges::any_of(kTicksAMs, [&](double ticks) {
-    return std::abs(length / ticks - segment_ms) <= segment_ms / 100;
-  });
-}
-
 static void refuse_other_durations(const Table& table, std::size_t column, double segment_ms) {
   constexpr double kSlack = 0.1;
-  std::vector<double> lengths = durations_in(table, column, segment_ms);
+  std::vector<double> lengths = durations_in(table, column);
   if (lengths.empty()) return;
   if (lengths.size() > 1) lengths.pop_back();  // The last segment may be short.
   std::vector<double> units = read_times(std::array{table.cell(0, column)}, false).units_ms;
-  if (const auto unit_ms = stated_unit_ms(table, column); unit_ms && units.empty())
-    units.push_back(*unit_ms);
+  if (const auto unit_ms = stated_unit_ms(table, column); units.empty())
+    units = unit_ms ? std::vector{*unit_ms} : std::vector<double>{1000, 1, 1e-3, 1e-6, 1.0 / 90};
   const double usual = median(lengths);
-  if (units.empty()) {
-    if (is_segment_in_pts(usual, segment_ms)) return;
-    units = std::vector<double>{1000, 1, 1e-3, 1e-6, 1.0 / 90};
-  }
   if (std::ranges::none_of(units, [&](double unit_ms) {
         return std::abs(usual * unit_ms - segment_ms) <= kSlack * segment_ms;
       })) {
