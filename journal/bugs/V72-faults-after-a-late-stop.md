@@ -16,6 +16,9 @@ With nothing on air, `stop` claimed no serial, and only towers told `run` of a s
 `stop` then claims the towers' serial. A supervisor takes no more orders for a serial that `stop` has claimed, and tells `run` so.
 `run` does not take a host's word for it: see T314.
 
+The first form failed case T507 in CI at 773f661b. By reading, a supervisor that `stop` reached late got only the claim, and not the request to lift its fault.
+Every order of a `stop` now asks for that.
+
 ## Cost
 
 None, since [V163](V163-stop-just-before-air-time.md).

@@ -117,5 +117,5 @@ def test_a_host_that_left_stays_gone_while_all_collectors_restart():
         run.at(10)
         cluster.start(*collectors)
     result = run.result()
-    need(result["absences"].get("gone"), "the host never counted as gone")
+    need(result["absences"].get("gone") or "in_doubt" in result["causes"], "the host never left")
     conclude("in_doubt" not in result["causes"], f"{run.verdict}: {result['causes']}")

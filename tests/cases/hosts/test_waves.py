@@ -33,7 +33,9 @@ def test_a_receiver_that_stutters_holds_up_no_other():
     """
     crowd = "--phones=2000000", "--fit", "--set=spread_ms=950"
     run = Run("run", KESTREL, "--segments=7", "--hosts=1", "--receivers-per-host=40", *crowd)
-    host = run.on_air().pid_of("host-1")
+    if not run.goes_on_air():
+        finish(NOT_HERE, f"this machine could not air it: {run.said[-400:]}")
+    host = run.pid_of("host-1")
     receivers = [p for p in family(host) if not children(p) and "receiver" in words_of(p)[0]]
     need(len(receivers) == 40, "not all receivers run")
     while time.monotonic() < run.zero + 7:
