@@ -432,7 +432,8 @@ TEST_F(Excuses, AFailedFeedThatIsWholeAgainDuringAShortCutLeavesItsLastBlockInDo
   EXPECT_EQ(history.outcomes.at({0, 7}), (Outcome{0, Cause::kInDoubt}));
   for (const auto& [key, outcome] : history.outcomes) {
     const auto [host, segment] = key;
-    EXPECT_TRUE(outcome.cause != Cause::kInDoubt || segment < 6 || (host == 0 && segment == 7));
+    EXPECT_TRUE(segment < 6 || (host == 0 && segment == 7) ||
+                (outcome && outcome->cause != Cause::kInDoubt));
   }
 }
 
