@@ -11,7 +11,8 @@ namespace layercast::inline results {
 
 struct SupervisorsWord {
   explicit SupervisorsWord(std::span<const Incarnation> records)
-      : tells_of_every_fault(!records.empty() && format_of_run(records) > kFormatOf06) {
+      : tells_of_every_fault(!records.empty() && format_of_run(records) > kFormatOf06),
+        is_of_earlier_release(!records.empty() && !tells_of_every_fault) {
     for (const Incarnation& record : records) {
       if (!record.mark) continue;
       if (!record.mark->fault_lifted_at.empty()) lifted_at.insert(record.mark->fault_lifted_at);
@@ -21,6 +22,7 @@ struct SupervisorsWord {
   }
 
   bool tells_of_every_fault;
+  bool is_of_earlier_release;
   std::set<FaultRecord> faults;
   // See Incarnation::Mark::fault_lifted_at.
   std::set<std::string> lifted_at;

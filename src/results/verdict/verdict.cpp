@@ -143,6 +143,8 @@ static RangeSet segments_cut_short(const RunSettings& settings, const ReadAhead&
   const Scenario& scenario = settings.scenario;
   const std::uint32_t aired = reader.segments_aired();
   const std::uint32_t reported = reader.segments_reported();
+  // Under its own rules, such a run can have rows after its last report.
+  if (reader.supervisors().is_of_earlier_release) return {};
   // In a run's last seconds the towers have finished, and only the log tells.
   if (settings.simulated || (log.was_cut_short ? reported : aired) >= scenario.segments) return {};
   const Duration end = scenario.start_of(aired);
