@@ -13,10 +13,10 @@ target_compile_features(layercast_core INTERFACE cxx_std_20)
 file(GLOB headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/include/layercast/*.h)
 target_sources(layercast_core INTERFACE
   FILE_SET HEADERS BASE_DIRS ${PROJECT_SOURCE_DIR}/include FILES ${headers})
-# Before 1.0, each minor version may change the interface.
+# SOVERSION is the last release that changed the interface, so programs built for it still link.
 set_target_properties(layercast_core PROPERTIES
   OUTPUT_NAME layercast EXPORT_NAME core LINK_DEPENDS ${exports}
-  VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+  VERSION ${PROJECT_VERSION} SOVERSION 0.6)
 
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
