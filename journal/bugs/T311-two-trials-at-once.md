@@ -1,9 +1,27 @@
 # T311: Two runs that start together spoil each other's trial
 
-Status: open
-Found by: an independent tester, who is a model. Its test is case T311 of `tests/cases`.
+Status: fixed
+Found by: an independent tester, who is a model.
 
-- Harm: a false refusal, after all of `--wait`. Promises: D32, D130.
-- Figures: in 15 of 18 pairs, one run exits 4 with "host-1 is not ready" on a sound cluster. In one pair both did.
-- Cause: `StatusService` keeps one trial for all operators, and an order is sent only once.
-- Fix (not tried): keep a trial's result for each link.
+## How it showed
+
+In 15 of 18 pairs, one run exited 4 after all of `--wait`, with "host-1 is not ready" on a sound cluster. In one pair both did.
+
+## Cause
+
+`StatusService` kept one trial for all operators, and an order is sent only once.
+
+## Fix
+
+A node keeps a trial for each run, and tells each link of the one that it last ordered. The muster's order now stands while it times the machines,
+so a link that opens again finds its result.
+
+## Cost
+
+A node serializes its status once for each operator. Trials still take turns on one thread.
+
+## Test
+
+`tests/cases`, case T311. `StatusTrials.EachOperatorKeepsTheResultOfItsOwn`.
+
+TO RUN: both, the case 8 times; the unit tests of `cluster/control`; `tests/cli/test_cluster.py`; the cases in `operating`.

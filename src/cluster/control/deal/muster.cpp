@@ -59,13 +59,14 @@ class Muster {
     return tower_on_air(monitor_.nodes()) != nullptr || supervisors_.has_met_faults();
   }
 
-  // With no run on air, hosts start their receivers only for the real one.
+  // With no run on air, hosts start their receivers only for the real one. The last order stands,
+  // or a link that opens again would hear of no trial.
   void try_hosts() {
     monitor_.order_trial({draft_.id});
     await_hosts(
         "Nodes that are there", [this] { return prospects(); }, options_.patience);
-    monitor_.withdraw_trial();
     if (!is_beside_a_run()) return;
+    monitor_.withdraw_trial();
     monitor_.order_trial({++draft_.id, settings_, options_.force});
     await_hosts(
         "Nodes that could start", [this] { return prospects(); }, options_.patience);

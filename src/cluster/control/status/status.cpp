@@ -51,6 +51,15 @@ TrialOrder order_in(const wire::TrialOrder& message) {
   return order;
 }
 
+wire::NodeStatus::TrialResult trial_message(const TrialResult& result) {
+  wire::NodeStatus::TrialResult message;
+  message.set_run(result.run);
+  message.set_obstacle(result.obstacle);
+  message.set_most_receivers(result.most_receivers);
+  if (result.speed) *message.mutable_speed() = message_of(*result.speed);
+  return message;
+}
+
 void drop_what_other_roles_say(RoleKind role, wire::NodeStatus& status) {
   if (role != RoleKind::kTower) {
     status.clear_sent();
@@ -75,10 +84,11 @@ StatusService::StatusService(const NodeContext& context, Role& role)
   service_ = context.network.serve(kService, [this](std::unique_ptr<Link> link) {
     if (link->peer() != kOperator) return;
     resources_ = own_resources(context_.data_directory);
+    Caller& caller = callers_.emplace_back();
+    caller.link = std::move(link);
+    caller.link->set_handlers(
+        {.received = [this, &caller](std::string_view message) { hear_order(caller, message); }});
     publish();
-    link->send(published_);
-    link->set_handlers({.received = [this](std::string_view message) { begin_trial(message); }});
-    links_.push_back(std::move(link));
   });
   beat_ = context.loop.every(kBeat, [this] { publish(); });
   role.on_urgent_status([this] { publish(); });
@@ -124,40 +134,47 @@ void StatusService::publish() {
     told.set_to_ns(standstill.to.count());
   }
   message.set_hosts(hosts_);
-  wire::NodeStatus::TrialResult& trial = *message.mutable_trial();
-  trial.set_run(trial_.run);
-  trial.set_obstacle(trial_.obstacle);
-  trial.set_most_receivers(trial_.most_receivers);
-  if (trial_.speed) *trial.mutable_speed() = message_of(*trial_.speed);
   *message.mutable_resources() = message_of(resources_);
 
-  links_.remove_if([](const auto& link) { return !link->is_open(); });
-  if (std::exchange(published_, message.SerializeAsString()) == published_) return;
-  for (const auto& link : links_) link->send(published_);
+  callers_.remove_if([](const Caller& caller) { return !caller.link->is_open(); });
+  for (Caller& caller : callers_) {
+    *message.mutable_trial() = trial_message(caller.trial ? caller.trial->result : TrialResult());
+    const std::string before = std::exchange(caller.told, message.SerializeAsString());
+    if (caller.told != before) caller.link->send(caller.told);
+  }
 }
 
-void StatusService::begin_trial(std::string_view message) {
+void StatusService::hear_order(Caller& caller, std::string_view message) {
   wire::TrialOrder heard;
   if (!heard.ParseFromArray(message.data(), message.size())) return;
-  const std::pair ordered(heard.run(), heard.has_timing());
-  if (ordered.first == last_ordered_.first && ordered <= last_ordered_) return;
-  last_ordered_ = ordered;
+  const bool is_new = !trials_.contains(heard.run());
+  if (is_new) {
+    std::erase_if(trials_, [](const auto& entry) { return entry.second.use_count() == 1; });
+    trials_[heard.run()] = std::make_shared<Trial>();
+  }
+  caller.trial = trials_.at(heard.run());
+  if (is_new || (heard.has_timing() && !caller.trial->is_timing)) {
+    caller.trial->is_timing = heard.has_timing();
+    carry_out(order_in(heard), caller.trial);
+  }
+}
+
+void StatusService::carry_out(const TrialOrder& order, const std::shared_ptr<Trial>& trial) {
   try {
     if (!worker_) worker_.emplace(context_.loop);
   } catch (const std::system_error& refusal) {
-    trial_ = {heard.run(), std::string("cannot start a thread: ") + refusal.what()};
+    trial->result = {order.run, std::string("cannot start a thread: ") + refusal.what()};
     return;
   }
   const auto result = std::make_shared<TrialResult>();
-  worker_->submit(
-      [this, result, order = order_in(heard), cores = last_cores_] {
-        *result = try_run(order, context_.self, context_.data_directory, cores);
-      },
-      [this, result] {
-        trial_ = *result;
-        if (trial_.speed) last_cores_ = trial_.speed->cores;
-        publish();
-      });
+  const auto job = [this, result, order, cores = last_cores_] {
+    *result = try_run(order, context_.self, context_.data_directory, cores);
+  };
+  worker_->submit(job, [this, result, trial] {
+    trial->result = *result;
+    if (const auto& speed = result->speed) last_cores_ = speed->cores;
+    publish();
+  });
 }
 
 StatusMonitor::StatusMonitor(Network& network, const Layout& layout, Changed changed)

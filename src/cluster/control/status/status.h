@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -21,14 +22,25 @@ inline bool follows_runs(RoleKind role) {
   return role == RoleKind::kTower || role == RoleKind::kHost;
 }
 
-// A node's end.
+// A node's end. Each operator hears of the trial that it last ordered, and of no other's.
 class StatusService {
  public:
   StatusService(const NodeContext& context, Role& role);
 
  private:
+  struct Trial {
+    bool is_timing = false;  // By its last order.
+    TrialResult result;      // Of the last that was carried out.
+  };
+  struct Caller {
+    std::unique_ptr<Link> link;
+    std::shared_ptr<Trial> trial;
+    std::string told;
+  };
+
   void publish();
-  void begin_trial(std::string_view message);
+  void hear_order(Caller& caller, std::string_view message);
+  void carry_out(const TrialOrder& order, const std::shared_ptr<Trial>& trial);
 
   const NodeContext& context_;
   const Role& role_;
@@ -37,11 +49,10 @@ class StatusService {
   Gauge& ready_ = context_.metrics.gauge("ready", "1 while this node could serve a run");
   Resources resources_;
   DiskWatch disk_{context_.loop, context_.data_directory};
-  std::pair<RunId, bool> last_ordered_;  // With whether it was a timing.
   std::optional<double> last_cores_;
-  TrialResult trial_;
-  std::string published_;
-  std::list<std::unique_ptr<Link>> links_;
+  // One that no caller follows stays until the next is ordered, since its link may open again.
+  std::map<RunId, std::shared_ptr<Trial>> trials_;
+  std::list<Caller> callers_;
   Subscription service_;
   Subscription beat_;
   std::optional<Worker> worker_;  // From the first trial on.

@@ -1,6 +1,8 @@
 // What the operator believes of each role's status.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "cluster/control/status/status.h"
 #include "support/test_cluster.h"
 
@@ -35,6 +37,28 @@ TEST(StatusRoles, OnlyATowerSaysWhatIsOnAir) {
     EXPECT_EQ(heard.status.airing.next_slot > 0, is_tower) << name;
     EXPECT_EQ(heard.status.on_air, is_tower) << name;
   }
+}
+
+TEST(StatusTrials, EachOperatorKeepsTheResultOfItsOwn) {
+  TestCluster cluster{1};
+  TestNode host{cluster, "host-1"};
+  ClaimsTheAir role;
+  const StatusService service(host.context, role);
+  Network user(cluster.loop, cluster.directory.keys_of(kOperator));
+  const Layout only_host{.nodes = {cluster.node("host-1")}};
+  std::set<RunId> told;
+  StatusMonitor first(user, only_host,
+                      [&](const NodeState&, const NodeState& now) { told.insert(now.trial.run); });
+  StatusMonitor second(user, only_host);
+  const auto is_tried = [&](StatusMonitor& monitor, RunId run) {
+    monitor.withdraw_trial();
+    monitor.order_trial({run});
+    return cluster.loop.run_until([&] { return monitor.nodes()[0].trial.run == run; }, kPatience);
+  };
+  ASSERT_TRUE(is_tried(first, 1));
+  ASSERT_TRUE(is_tried(second, 2));
+  ASSERT_TRUE(is_tried(first, 3));
+  EXPECT_FALSE(told.contains(2));
 }
 
 }  // namespace
