@@ -64,15 +64,15 @@ bool TimeLinks::is_run_shared(Instant since) const {
 }
 
 void TimeLinks::tend_disk(Instant now) {
-  const bool is_saved = on_disk_ && on_disk_->run == run_.id();
-  if (!run_.clock()) {
+  const bool is_saved = on_disk_ && on_disk_->run == run_.timed().id;
+  if (!run_.kept_clock()) {
     if (!is_saved || !run_.lacks_time_source(now, kWaitBeforeDisk)) return;
     const RunClock& saved = on_disk_->clock;
     return run_.learn({now, saved.at_least(now), saved.at_most(now)}, now,
                       {.rank = TimeRank::kHearsay});
   }
   if (saving_ || (is_saved && (now < next_save_ || !run_.under_way(now)))) return;
-  on_disk_ = {run_.id(), *run_.clock()};
+  on_disk_ = {run_.timed().id, *run_.kept_clock()};
   next_save_ = now + kSavePeriod;
   saving_ = true;
   const auto save = [directory = context_.data_directory, saved = *on_disk_] {

@@ -39,7 +39,10 @@ void FeedLink::tend(Instant now) {
   if (!link_->is_open()) return;
   Conversation& talk = conversation_;
   if (talk.theirs.serial > 0 && !shares_run()) run_.note_rival();
-  if (const Hello hello{serial_on_offer(now), run_.clock().has_value()}; talk.ours != hello) {
+  if (peer_ == Peer::kParent && shares_run()) run_.offer_stopped(talk.theirs.stopped);
+  const Hello hello{serial_on_offer(now), run_.kept_clock().has_value(),
+                    run_.is_blank() ? run_.timed() : TimedRun()};
+  if (talk.ours != hello) {
     talk.ours = hello;
     send(hello);
   }
@@ -47,12 +50,12 @@ void FeedLink::tend(Instant now) {
     talk.serial_asked = talk.theirs.serial;
     send(SettingsQuestion{});
   }
-  const bool has_time_to_give = is_in_step() || (shares_run() && rank() == TimeRank::kOperator);
+  const bool has_time_to_give = can_tell_time() || (shares_run() && rank() == TimeRank::kOperator);
   if (peer_ == Peer::kParent && has_time_to_give && now - link_->heard_at() < kShortestCut) {
     run_.note_time_source(now);
   }
   const bool due = now >= talk.next_question || run_.time_disputed_at() > talk.last_question;
-  if (is_in_step() && due && needs_time(now)) {
+  if (can_tell_time() && due && needs_time(now)) {
     // The first questions come quickly, since a busy start makes for slow round trips.
     talk.question_gap = std::clamp(2 * talk.question_gap, kBeat / 2, kTimeQuestionGap);
     talk.next_question = now + talk.question_gap;
@@ -76,10 +79,17 @@ std::uint64_t FeedLink::serial_on_offer(Instant now) const {
   return !run_.in_doubt() || is_needed ? run_.serial() : 0;
 }
 
+bool FeedLink::can_tell_time() const {
+  const Hello& theirs = conversation_.theirs;
+  if (!theirs.knows_time) return false;
+  if (theirs.stopped.id != 0) return run_.is_blank() && theirs.stopped == run_.timed();
+  return conversation_.their_run == run_.timed().id;
+}
+
 bool FeedLink::needs_time(Instant now) const {
   if (peer_ == Peer::kParent) return true;
   return run_.lacks_time_source(now, kWaitBeforeChildren) &&
-         (!run_.clock() || run_.clock()->doubt(now) > kBundlePeriod);
+         (!run_.kept_clock() || run_.kept_clock()->doubt(now) > kBundlePeriod);
 }
 
 TimeRank FeedLink::rank() const {
@@ -94,14 +104,14 @@ void FeedLink::take(const TimeAnswer& answer, RunId run, Instant now) {
   const auto question = std::ranges::find(unanswered, answer.asked);
   if (question == unanswered.end()) throw BadInput("an answer came with no question");
   unanswered.erase(unanswered.begin(), question + 1);
-  if (run_.fixed() && run == run_.id()) run_.learn(answer, now, {link_->peer(), rank()});
+  if (run_.fixed() && run == run_.timed().id) run_.learn(answer, now, {link_->peer(), rank()});
 }
 
 void FeedLink::take(const ClockReading& reading, RunId run) {
   if (rank() != TimeRank::kOperator || reading.at > conversation_.last_question) {
     throw BadInput("a reading came with no question to the operator");
   }
-  if (run == run_.id()) run_.take_operators(reading);
+  if (run == run_.timed().id) run_.take_operators(reading);
 }
 
 void FeedLink::receive(std::string_view bytes) {
@@ -127,7 +137,8 @@ void FeedLink::dispatch(FeedMessage message, std::string_view bytes) {
   } else if (const auto* settings = std::get_if<SettingsAnswer>(&message.body)) {
     if (message.run != run_.id()) run_.offer_signed(settings->text);
   } else if (const auto* question = std::get_if<TimeQuestion>(&message.body)) {
-    if (run_.clock()) send(run_.answer(*question, now));
+    if (!run_.kept_clock()) return;
+    link_->send(serialize(FeedMessage{run_.timed().id, run_.answer(*question, now)}));
   } else if (const auto* answer = std::get_if<TimeAnswer>(&message.body)) {
     take(*answer, message.run, now);
   } else if (const auto* reading = std::get_if<ClockReading>(&message.body)) {

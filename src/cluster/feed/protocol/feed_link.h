@@ -49,7 +49,7 @@ class FeedLink {
   }
 
   // The peer is in this node's run, and knows its time.
-  bool is_in_step() const { return conversation_.theirs.knows_time && shares_run(); }
+  bool is_in_step() const { return !run_.is_blank() && can_tell_time(); }
   // The peer is in this node's run.
   bool shares_run() const { return conversation_.their_run == run_.id(); }
 
@@ -73,6 +73,8 @@ class FeedLink {
   void receive(std::string_view bytes);
   void dispatch(FeedMessage message, std::string_view bytes);
   std::uint64_t serial_on_offer(Instant now) const;
+  // The peer knows the time of this node's timed run.
+  bool can_tell_time() const;
   bool needs_time(Instant now) const;
   void take(const TimeAnswer& answer, RunId run, Instant now);
   void take(const ClockReading& reading, RunId run);

@@ -24,6 +24,11 @@ KnownRun::KnownRun(const NodeContext& context, Handlers handlers)
           "clock_contradictions_total", "Answers about the run time that lay outside its bounds")),
       doubt_(context.metrics.gauge("clock_doubt_seconds", "Between the bounds on the run time")) {}
 
+const std::optional<RunClock>& KnownRun::clock() const {
+  static const std::optional<RunClock> none = std::nullopt;
+  return is_blank() ? none : kept_clock();
+}
+
 SlotNumber KnownRun::oldest_useful(Instant now) const {
   if (!clock()) return 0;
   const FeedSchedule& schedule = fixed_->schedule;
@@ -78,36 +83,47 @@ bool KnownRun::may_be_on_air(Instant now) const {
 
 void KnownRun::begin(RunSettings settings, std::string signed_text) {
   spdlog::info("run {:016x} is the cluster's run {}", settings.id, settings.serial);
-  if (is_tower_ && clock()) past_starts_.emplace_back(id(), clock()->earliest_start);
-  if (past_starts_.size() > kEarlierRunsKept) past_starts_.pop_front();
-  earlier_.clear();
+  if (!settings.blank) keep_time_of({settings.id, settings.serial});
   has_rival_ = false;
   // A node whose cluster.toml lacks some of the run's hosts could not dial them.
   const bool reshapes = !settings.left_out.empty() && settings.hosts == hosts_;
   places_ = reshapes ? TreePlaces(hosts_, settings.left_out) : TreePlaces(hosts_);
   fixed_ = std::make_shared<const FixedRun>(std::move(settings), std::move(signed_text));
+  handlers_.run_began();
+}
+
+void KnownRun::offer_stopped(TimedRun stopped) {
+  if (is_blank() && stopped.serial > timed_.serial) keep_time_of(stopped);
+}
+
+void KnownRun::keep_time_of(TimedRun run) {
+  if (is_tower_ && kept_clock()) past_starts_.emplace_back(timed_.id, kept_clock()->earliest_start);
+  if (past_starts_.size() > kEarlierRunsKept) past_starts_.pop_front();
+  earlier_.clear();
+  timed_ = run;
   estimate_ = {};
   time_source_at_ = BootClock::now();
-  handlers_.run_began();
 }
 
 void KnownRun::learn(const TimeAnswer& answer, Instant now, TimeSource source) {
   source.is_constant = !is_host_;
-  const bool first = !clock();
+  const bool first = !kept_clock();
   estimate_.note_wall_lead(wall_clock_lead());
   if (!estimate_.learn(answer, now, source)) contradictions_.Increment();
   // Early answers are loose, so the latest counts. A tower that has restarted knows fewer runs.
   for (const auto& [run, ahead] : answer.earlier) {
     if (earlier_.contains(run) || earlier_.size() < kEarlierRunsKept) earlier_[run] = ahead;
   }
-  doubt_.Set(to_seconds(clock()->doubt(now)));
+  doubt_.Set(to_seconds(kept_clock()->doubt(now)));
   if (!first) return;
-  kept_since_ = clock()->at_least(now);
+  kept_since_ = kept_clock()->at_least(now);
+  if (is_blank()) return;
   spdlog::info("the run time is {:.3f} s", to_seconds(clock()->at_most(now)));
   handlers_.time_learnt();
 }
 
 std::vector<ClockReading> KnownRun::readings_for(RunId earlier, Instant now) const {
+  if (earlier == timed_.id) return readings(now);
   const auto found = earlier_.find(earlier);
   if (found == earlier_.end()) return {};
   std::vector<ClockReading> all = readings(now);
@@ -116,7 +132,7 @@ std::vector<ClockReading> KnownRun::readings_for(RunId earlier, Instant now) con
 }
 
 TimeAnswer KnownRun::answer(const TimeQuestion& question, Instant now) const {
-  TimeAnswer answer{question.asked, clock()->at_least(now), clock()->at_most(now)};
+  TimeAnswer answer{question.asked, kept_clock()->at_least(now), kept_clock()->at_most(now)};
   if (is_tower_) {
     // It may have stood still along with the asker, so its word alone is no reading.
     answer.reading = estimate_.towers_reading(now);

@@ -43,7 +43,16 @@ class KnownRun {
   std::uint64_t serial() const { return fixed_ ? fixed_->settings.serial : 0; }
   // The run's, or until there is one, those of the whole cluster.
   const TreePlaces& places() const { return places_; }
-  const std::optional<RunClock>& clock() const { return estimate_.clock(); }
+  // A blank run never has one.
+  const std::optional<RunClock>& clock() const;
+
+  bool is_blank() const { return fixed_ && fixed_->settings.blank; }
+  // The run whose time this node keeps. That is its own, but a blank run keeps the time of the one
+  // that it stopped, whose last decodes may still need readings.
+  const TimedRun& timed() const { return timed_; }
+  const std::optional<RunClock>& kept_clock() const { return estimate_.clock(); }
+  // A parent keeps the time of that stopped run, which this node may have missed.
+  void offer_stopped(TimedRun stopped);
 
   // The first slot of the oldest block that may still be on air. 0 while the time is unknown.
   SlotNumber oldest_useful(Instant now) const;
@@ -68,13 +77,13 @@ class KnownRun {
   // Of a run in doubt: it is under way, and peers have had time to offer another, but none has.
   bool may_be_on_air(Instant now) const;
 
-  // The answer must be about this run.
+  // The answer must be about the timed run.
   void learn(const TimeAnswer& answer, Instant now, TimeSource source = {});
 
-  // Those of this run, in the time of an earlier one that the towers remember.
+  // In the time of the timed run, or of an earlier one that the towers remember.
   std::vector<ClockReading> readings_for(RunId earlier, Instant now) const;
 
-  // The time must be known.
+  // There must be a kept clock.
   TimeAnswer answer(const TimeQuestion& question, Instant now) const;
 
   // The operator has yet to fix the start of that run, whose settings may be still to come.
@@ -101,6 +110,7 @@ class KnownRun {
 
  private:
   void begin(RunSettings settings, std::string signed_text);
+  void keep_time_of(TimedRun run);
 
   const Layout& layout_;
   const bool is_tower_;
@@ -113,6 +123,7 @@ class KnownRun {
   Counter& contradictions_;
   Gauge& doubt_;
   std::shared_ptr<const FixedRun> fixed_;
+  TimedRun timed_;
   ClockEstimate estimate_;
   Duration kept_since_{};
   Instant time_source_at_;

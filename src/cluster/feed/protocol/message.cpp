@@ -48,6 +48,8 @@ struct Writer {
   void operator()(const Hello& hello) const {
     out.mutable_hello()->set_serial(hello.serial);
     out.mutable_hello()->set_knows_time(hello.knows_time);
+    out.mutable_hello()->set_stopped_run(hello.stopped.id);
+    out.mutable_hello()->set_stopped_serial(hello.stopped.serial);
   }
   void operator()(const SettingsQuestion& /*question*/) const { out.mutable_settings_question(); }
   void operator()(SettingsAnswer& answer) const { out.set_settings(std::move(answer.text)); }
@@ -104,6 +106,10 @@ struct Writer {
   }
 };
 
+Hello read(const wire::FeedHello& body) {
+  return {body.serial(), body.knows_time(), {body.stopped_run(), body.stopped_serial()}};
+}
+
 TimeAnswer read(const wire::FeedTimeAnswer& body) {
   require(body.at_least_ns() <= body.at_most_ns(), "has crossed bounds");
   TimeAnswer answer{Instant(read_time(body.asked_ns())), read_time(body.at_least_ns()),
@@ -151,7 +157,7 @@ FeedMessage parse_feed_message(std::string_view bytes) {
   require(in.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())), "is damaged");
   switch (in.body_case()) {
     case wire::FeedMessage::kHello:
-      return {in.run(), Hello{in.hello().serial(), in.hello().knows_time()}};
+      return {in.run(), read(in.hello())};
     case wire::FeedMessage::kSettingsQuestion:
       return {in.run(), SettingsQuestion{}};
     case wire::FeedMessage::kSettings:

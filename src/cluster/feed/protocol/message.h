@@ -33,9 +33,17 @@ enum class Supply : std::uint8_t {
   kDirect,   // It is a tower, or hears one.
 };
 
+struct TimedRun {
+  RunId id = 0;
+  std::uint64_t serial = 0;
+
+  bool operator==(const TimedRun&) const = default;
+};
+
 struct Hello {
   std::uint64_t serial = 0;
   bool knows_time = false;
+  TimedRun stopped;  // Only in a blank run: see KnownRun::timed().
 
   bool operator==(const Hello&) const = default;
 };

@@ -57,6 +57,11 @@ class FeedLinkTest : public testing::Test {
             .serial = id,
             .scenario = load_scenario({.file = LAYERCAST_EXAMPLES "/tight-cell.toml"}).scenario};
   }
+  static RunSettings blank_of(RunId id) {
+    RunSettings settings = settings_of(id);
+    settings.blank = true;
+    return settings;
+  }
   std::string signed_by(const std::string& name, RunId id) const {
     return Signer(cluster.directory.keys_of(name)).sign(serialize(settings_of(id)));
   }
@@ -145,6 +150,47 @@ TEST_F(FeedLinkTest, ATowersAnswerLetsAHostReadTheTimeOfAnEarlierRun) {
   EXPECT_EQ(childs.readings_for(1, now), (std::vector<ClockReading>{{now, 100s}}));
   EXPECT_TRUE(childs.readings_for(7, now).empty());
   EXPECT_EQ(childs.answer({now}, now).earlier, (EarlierRuns{{1, 95s}}));
+}
+
+TEST_F(FeedLinkTest, ATowerThatStartsIntoAStopConfirmsTheStoppedRunAndDoesNotAirIt) {
+  const ScriptedLink& peer = link_to("tower-2", FeedLink::Peer::kParent);
+  peer.say(2, Hello{2, true, {1, 1}});
+  EXPECT_FALSE(peer.last_asked());
+
+  run.offer(blank_of(2));
+  tend_all(BootClock::now());
+  const Instant asked = peer.last_asked().value();
+  peer.say(1, TimeAnswer{asked, 5s, 5s});
+  const Instant now = BootClock::now();
+  EXPECT_FALSE(run.clock());
+  EXPECT_FALSE(run.under_way(now));
+  EXPECT_FALSE(links.back().is_in_step());
+  ASSERT_TRUE(run.kept_clock());
+
+  TestNode child{cluster, "host-1"};
+  KnownRun childs{child.context, {.run_began = [] {}, .time_learnt = [] { ADD_FAILURE(); }}};
+  childs.offer(settings_of(1));
+  childs.offer(blank_of(2));
+  childs.learn(run.answer({now}, now), now, {"tower-1", TimeRank::kTower});
+  const std::vector<ClockReading> readings = childs.readings_for(1, now);
+  ASSERT_EQ(readings.size(), 1U);
+  EXPECT_EQ(readings[0].shows_timely_for(asked - 1s, 4100ms), kBothTowers);
+  EXPECT_EQ(readings[0].shows_timely_for(asked - 1s, 3900ms), 0U);
+}
+
+TEST_F(FeedLinkTest, ANodeThatMissedTheStoppedRunHearsOfItOnlyFromAParent) {
+  const Instant now = BootClock::now();
+  run.learn({now, 100s, 100s}, now);
+  run.offer(blank_of(3));
+  link_to("host-1", FeedLink::Peer::kChild).say(3, Hello{3, true, {2, 2}});
+  EXPECT_EQ(run.timed().id, 1U);
+  EXPECT_TRUE(run.kept_clock());
+
+  link_to("store-1", FeedLink::Peer::kParent).say(3, Hello{3, true, {2, 2}});
+  EXPECT_EQ(run.timed().id, 2U);
+  EXPECT_FALSE(run.kept_clock());
+  run.learn({now, 5s, 5s}, now);
+  EXPECT_EQ(run.answer({now}, now).earlier, (EarlierRuns{{1, 95s}}));
 }
 
 TEST_F(FeedLinkTest, OnlyTheOperatorSendsAReadingApartAndOnlyForAQuestionOfThisRun) {
