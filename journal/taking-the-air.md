@@ -31,8 +31,8 @@ Only the last was built. The others were weighed by reading.
 
 ## What is left
 
-A node that fails between the trial and air time still costs both runs. So does a video that is unreadable only after its first 100
-segments, and within `plan_ahead`. A run that fails only at a struck node has lifted the faults of an old run whose operator had gone,
+A node that fails between the trial and air time still costs both runs.
+A run that fails only at a struck node has lifted the faults of an old run whose operator had gone,
 which then [cannot be `kept`](lifted-faults.md).
 
 ## The rules in detail, as of 0.6.0

@@ -3,9 +3,17 @@
 Status: open, with no case
 Found by: a model's reading of the journal and the manual of c1d3c1c7.
 
-- What happens: A node that fails between a new run's trial and air time costs both runs. So does a video that is unreadable after its first 100
-  segments. `stop` fails if two collectors are dead and a fault holds the store down.
-- Sources: journal/taking-the-air.md; journal/lifted-faults.md.
-- Tried: A trial beside the old run.
-- Fix (not tried): End the old run only at the new one's air time. Check every file first.
-- It was not reproduced for this page.
+## What is mended
+
+A tower's trial read only the first 100 segments of the video, while the run could not start without all those within `plan_ahead`.
+It now reads them all, which costs one more reading of those files. `TowersTrial.ReadsEveryFileThatIsDueBeforeAirTime` checks it.
+
+TO RUN: that test, with and without the fix, and case M501.
+
+## What remains
+
+Both are by reading, and were not reproduced.
+
+- More nodes than a run can spare may fail between its [trial](../taking-the-air.md) and air time, which costs both runs.
+  Only nodes that hold two runs at once would close that window. That was not built.
+- `stop` fails if two collectors are dead and a fault holds the store down. [Lifting it](../lifted-faults.md) without their record could give a false `kept`.

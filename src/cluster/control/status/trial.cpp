@@ -9,6 +9,7 @@
 #include "cluster/feed/timing.h"
 #include "cluster/host/receivers/receiver_pool.h"
 #include "cluster/tower/plans/proposer.h"
+#include "core/scenario/source.h"
 #include "os/machine.h"
 #include "results/format/compression.h"
 
@@ -22,14 +23,20 @@ constexpr std::uint32_t kMostReceiversTimed = 16;
 constexpr Duration kTimeToStartReceivers = 30s;
 constexpr Duration kPollPeriod = 5ms;
 
-// Those that are due before air time.
+// Those that are due before air time. Of the later ones among them, it only reads the video.
 void try_plans(const RunSettings& settings) {
   const Scenario& scenario = settings.scenario;
   const std::uint64_t ahead = std::max<std::uint64_t>(
       scenario.plan_ahead, (kLead + kSilence) / scenario.times().frame_length());
-  const auto due = std::min<std::uint64_t>({ahead + 1, scenario.segments, kMostSegmentsPlanned});
+  const auto due = std::min<std::uint64_t>(ahead + 1, scenario.segments);
   Proposer proposer{TowerOptions()};
-  for (std::uint32_t segment = 0; segment < due; ++segment) proposer.propose(settings, segment);
+  for (std::uint32_t segment = 0; segment < due; ++segment) {
+    if (segment < kMostSegmentsPlanned) {
+      proposer.propose(settings, segment);
+    } else if (scenario.video.has_files() && segment < scenario.video.sizes.size()) {
+      read_layers(scenario, segment);
+    }
+  }
 }
 
 // Starts `count` of a host's `wanted` receivers, each with its true number of phones. Returns as
