@@ -42,7 +42,6 @@ each first. Where a fix left something over, the end of its file says what.
 ## Security
 
 - [KA22](bugs/KA22-no-key-can-be-revoked.md): No key can be revoked
-- [KA24](bugs/KA24-flood-replay-and-key-buffer.md): A flood shuts the metrics out, old segments can be replayed, and a key's buffer stays
 - Left over from [X3](bugs/X3-time-from-a-host.md)
 
 ## Unsteady or missing tests

@@ -28,7 +28,7 @@ Both servers only ever answer GET, one request to a connection, so that parser i
 
 ## The limits
 
-A full server pushes out its oldest caller that is not being answered. Refusing the newcomer would let 64 silent connections shut
-Prometheus out. A flood that opens 64 connections within one handshake can still do that, for as long as it lasts. It takes nothing else from the node.
+A full server pushes out the oldest caller of the address that has the most, unless it is being answered. Refusing the newcomer would let 64 silent connections shut
+Prometheus out. A flood that opens 64 connections within one handshake, from as many addresses or from Prometheus's own, can still do that, for as long as it lasts. It takes nothing else from the node.
 
 After the change the same request takes 0 MB, and 3 of 3 scrapes are answered beside the stranger.

@@ -90,6 +90,7 @@ class PageServer::State {
   struct Visit {
     asio::ssl::stream<tcp::socket> stream;
     asio::steady_timer limit;
+    asio::ip::address from;
     std::string text;  // The request, and then the answer.
     bool is_being_answered = false;
   };
@@ -109,9 +110,14 @@ class PageServer::State {
 
   bool make_room() {
     if (visitors_.size() < kMostConnections) return true;
-    const auto oldest = std::ranges::find(visitors_, false, &Visit::is_being_answered);
-    if (oldest == visitors_.end()) return false;
-    dismiss(Visitor(*oldest));
+    std::map<asio::ip::address, std::size_t> open;
+    for (const Visitor& visitor : visitors_) ++open[visitor->from];
+    const auto crowding = [&open](const Visitor& visitor) -> std::size_t {
+      return visitor->is_being_answered ? 0 : open.at(visitor->from);
+    };
+    const Visitor oldest = *std::ranges::max_element(visitors_, {}, crowding);
+    if (oldest->is_being_answered) return false;
+    dismiss(oldest);
     return true;
   }
 
@@ -145,6 +151,8 @@ class PageServer::State {
   void welcome(tcp::socket socket) {
     const Visitor visitor = visitors_.emplace_back(
         std::make_shared<Visit>(Visit{{std::move(socket), tls_}, asio::steady_timer(context_)}));
+    std::error_code gone;
+    visitor->from = visitor->stream.next_layer().remote_endpoint(gone).address();
     dismiss_after(visitor, kTimeToAsk);
     if (!is_secure_) return read(visitor);
     visitor->stream.async_handshake(asio::ssl::stream_base::server, then(visitor, &State::read));

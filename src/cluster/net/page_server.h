@@ -34,7 +34,7 @@ struct PageAnswer {
 
 class PageServer {
  public:
-  // One more pushes out the oldest that is not being answered.
+  // One more pushes out the oldest of the address with the most, unless it is being answered.
   static constexpr std::size_t kMostConnections = 64;
   static constexpr std::size_t kMostRequestBytes = 64 << 10;
 

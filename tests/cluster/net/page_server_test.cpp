@@ -82,6 +82,16 @@ TEST_F(Pages, SilentCallersKeepNobodyOutAndDoNotHoldUpTheEnd) {
   for (tcp::socket& socket : silent) EXPECT_EQ(heard(std::move(socket)), "");
 }
 
+TEST_F(Pages, ManyCallersOfOneAddressPushOutNoneOfAnother) {
+  tcp::socket slow(context, tcp::endpoint(asio::ip::make_address("127.0.0.2"), 0));
+  slow.connect({asio::ip::address_v4::loopback(), server->port()});
+  std::list<tcp::socket> silent;
+  while (silent.size() < 2 * PageServer::kMostConnections) silent.push_back(call("GET /"));
+  EXPECT_THAT(heard(call(kGet)), StartsWith("HTTP/1.1 200 "));
+  asio::write(slow, asio::buffer(kGet));
+  EXPECT_THAT(heard(std::move(slow)), StartsWith("HTTP/1.1 200 "));
+}
+
 TEST_F(Pages, SaysThatItsPortIsTaken) {
   EXPECT_THROW(PageServer({"127.0.0.1", server->port()}, 1, echo), MachineFailure);
 }

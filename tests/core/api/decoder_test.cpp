@@ -151,6 +151,16 @@ TEST(PacketDecoder, AReplayGivesNothingTwice) {
   EXPECT_EQ(decoder.counts().late, broadcast.datagrams.size() / 6 * 2);
 }
 
+TEST(PacketDecoder, TakesNoReplayOfTheSegmentsThatItSkipped) {
+  const SmallBroadcast broadcast(small_plan(), 3);
+  PacketDecoder decoder(broadcast.encoder.announcement());
+  decoder.skip_to(2);
+  decoder.skip_to(1);
+  EXPECT_THAT(receive_all(decoder, broadcast.datagrams),
+              ElementsAreArray(std::span(broadcast.sent).last(3)));
+  EXPECT_EQ(decoder.counts().late, broadcast.datagrams.size() / 3 * 2);
+}
+
 TEST(PacketDecoder, NeverMixesTwoVersionsOfASegment) {
   const SignedSegment first(MadeUpSegment({{300, 3}, {100, 1}}, 100, 1));
   const SignedSegment second(MadeUpSegment({{300, 3}, {100, 1}}, 100, 7));
