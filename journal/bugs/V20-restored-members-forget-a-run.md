@@ -17,6 +17,10 @@ Only the store had the settings, without which nobody can read the reports.
 
 Towers give each run's settings to the collectors, which keep them until the run expires, and pass them on to each other. `--list` and a fetch add the runs
 that the collectors have reports of, and that the store neither has nor has deleted. Such a run is whole once a directory has all the plans that are left, so it expires too.
+One that never reached its end counts as over once a tower has recorded its end, or the store has begun another. At first it did not, and so could never be whole,
+and its fetch pointed to `--list` as if that lacked it.
+
+A restore cannot make an older run pass for the last one begun: the key `begun` ends with its generation, as `StoreClientTest.SaysWhetherARunWasBegunAfterOneThatItLacks` checks.
 
 | Option that was not built | Why not |
 |---|---|
@@ -30,4 +34,6 @@ nothing shows any more that what aired was stored.
 
 ## Test
 
-`tests/cases`, case V20.
+`tests/cases`, cases V20 and V20b.
+
+TO RUN: V20b, 8 times and once without the fix; the cases in `reports` and `store`; `tests/cli/test_kept_runs.py` and `test_backup.py`.

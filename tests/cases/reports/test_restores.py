@@ -4,7 +4,7 @@ import time
 
 from cases.harness.case import CONTROL, conclude, need, wait_for
 from cases.harness.cluster import COLLECTORS, FOUR_PHONES, STORES, TOWERS, small_cluster
-from cases.harness.commands import faults, rows, run_id
+from cases.harness.commands import call, faults, rows, run_id
 from cases.marks import fault_case
 
 
@@ -34,6 +34,39 @@ def test_the_latest_run_is_fetched_after_the_members_are_restored():
         listed and is_newer,
         f"the newer run is listed: {listed}, and fetched: {is_newer}; "
         f"the fetch exits {fetched.status} with {fetched.verdict}",
+    )
+
+
+@fault_case("V20b")
+def test_a_stopped_run_that_the_store_has_lost_is_fetched_and_collected():
+    """It never reaches its last segment, and could not expire unless it counted as over.
+
+    With --control, the members only restart.
+    """
+
+    def is_collected():
+        cluster.fetch("copy", "--wait=1", "--write-off=host-1")
+        return cluster.runs()[run_id("newer")]["collected"]
+
+    cluster = small_cluster(1, FOUR_PHONES).start().serving()
+    cluster.run("older", "--segments=1").result()
+    cluster.stop(*STORES)
+    cluster.back_up(*STORES)
+    cluster.start().serving()
+    cluster.run("newer", "--segments=300").on_air().kill()
+    need(call("stop", cluster.path).returncode == 0, "stop failed")
+    cluster.await_reports()
+    cluster.stop(*STORES)
+    if not CONTROL:
+        cluster.restore(*STORES)
+    cluster.start().serving()
+    need(wait_for(lambda: run_id("newer") in cluster.runs(), 10, 0.5), "the run is not listed")
+    said = cluster.fetch("copy", "--wait=1").said
+    is_newer = run_id("copy") == run_id("newer")
+    collected = is_newer and wait_for(is_collected, 20, 0.5)
+    conclude(
+        collected and "has no run" not in said,
+        f"the newer run is fetched: {is_newer}, and collected: {collected}; {said}",
     )
 
 

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <limits>
 #include <set>
 
 #include "cluster/collector/retention.h"
@@ -104,6 +105,14 @@ bool has_ended_early(const ReportStore& reports, RunId run) {
   });
 }
 
+// For a run that is not among the store's `runs`: a tower saw it end, or another has begun since.
+bool is_lost_run_over(const RunDirectory& run, StoreClient& store, std::span<const KeptRun> runs) {
+  const ReportStore reports(run.outcomes_file(), ReportStore::Access::kReadOnly);
+  if (has_ended_early(reports, run.settings().id)) return true;
+  const RunNews news = store.news_for(std::numeric_limits<std::uint64_t>::max(), kDeclaring);
+  return !runs.empty() && runs.back().serial == news.begun;
+}
+
 void let_collectors_forget(std::span<const RunId> runs, const ClusterDirectory& cluster) {
   if (runs.empty()) return;
   Loop loop;
@@ -143,7 +152,8 @@ std::optional<std::string> note_copy(const RunDirectory& run, const Copy& copy,
   // One that no collector has either is not this cluster's, and must not push its runs out.
   const bool has_plans =
       is_stored || is_deleted || (copy.offered && copy.plans >= store.count_plans(id, kDeclaring));
-  const bool is_over = found->reaches_the_end || is_deleted || (is_stored && id != runs.back().id);
+  const bool is_over = found->reaches_the_end || is_deleted ||
+                       (is_stored ? id != runs.back().id : is_lost_run_over(run, store, runs));
   const bool has_all = is_over && copy.of_all_collectors;
   // A write-off also gives up the towers' last records.
   const std::set<std::uint32_t> written_off = run.written_off();
@@ -156,6 +166,7 @@ std::optional<std::string> note_copy(const RunDirectory& run, const Copy& copy,
     store.note_whole(id, kDeclaring);
     let_collectors_forget(expired(store.whole_runs(kDeclaring)), cluster);
   } else if (!is_stored) {
+    if (copy.offered && !is_deleted) return kept_since(run, "this copy is not whole");
     return fmt::format("The store of this cluster has no run {:016x}; --list shows its runs.", id);
   } else if (has_all) {
     store.note_collected(*stored, kDeclaring);
