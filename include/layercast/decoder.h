@@ -51,10 +51,6 @@ class PacketDecoder {
   // The layers that this datagram completed, the lowest first. Usually there are none.
   std::vector<DecodedLayer> receive(std::span<const std::uint8_t> datagram);
 
-  // Earlier segments leave the window for good. Without this, anybody can replay old segments to a
-  // decoder that has heard no newer ones.
-  void skip_to(std::uint32_t segment);
-
   const PacketCounts& counts() const;
 
  private:

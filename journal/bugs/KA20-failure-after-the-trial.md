@@ -8,8 +8,6 @@ Found by: a model's reading of the journal and the manual of c1d3c1c7.
 A tower's trial read only the first 100 segments of the video, while the run could not start without all those within `plan_ahead`.
 It now reads them all, which costs one more reading of those files. `TowersTrial.ReadsEveryFileThatIsDueBeforeAirTime` checks it.
 
-TO RUN: that test, with and without the fix, and case M501.
-
 ## What remains
 
 Both are by reading, and were not reproduced.

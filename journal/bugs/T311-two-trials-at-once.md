@@ -23,5 +23,3 @@ A node serializes its status once for each operator. Trials still take turns on 
 ## Test
 
 `tests/cases`, case T311. `StatusTrials.EachOperatorKeepsTheResultOfItsOwn`.
-
-TO RUN: both, the case 8 times; the unit tests of `cluster/control`; `tests/cli/test_cluster.py`; the cases in `operating`.

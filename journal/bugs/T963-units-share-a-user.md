@@ -22,5 +22,3 @@ At the first start after an upgrade, systemd gives each data directory to its ne
 ## Test
 
 `tests/cases`, case T963, which only reads the unit. Neither the bug nor the fix was tried under a real systemd.
-
-TO RUN: case T963, and `tests/install`.

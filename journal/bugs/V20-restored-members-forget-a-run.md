@@ -35,5 +35,3 @@ nothing shows any more that what aired was stored.
 ## Test
 
 `tests/cases`, cases V20 and V20b.
-
-TO RUN: V20b, 8 times and once without the fix; the cases in `reports` and `store`; `tests/cli/test_kept_runs.py` and `test_backup.py`.

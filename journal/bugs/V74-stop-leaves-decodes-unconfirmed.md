@@ -31,5 +31,3 @@ If both towers and all members restart after a `stop`, nobody with a vote knows 
 
 `tests/cases`, case V74. `FeedLinkTest.ATowerThatStartsIntoAStopConfirmsTheStoppedRunAndDoesNotAirIt` and
 `FeedLinkTest.ANodeThatMissedTheStoppedRunHearsOfItOnlyFromAParent`.
-
-TO RUN: those, the case 8 times; the unit tests of `cluster/feed`, `tower` and `host`; every case and test of `tests/cli` that calls `stop`.

@@ -1,6 +1,5 @@
 #include "layercast/decoder.h"
 
-#include <algorithm>
 #include <map>
 #include <stdexcept>
 
@@ -35,8 +34,6 @@ class PacketDecoder::State {
     return segment.add(*header, packet.subspan(kHeaderBytes), decoder_);
   }
 
-  void skip_to(std::uint32_t segment) { earliest_ = std::max(earliest_, segment); }
-
   const PacketCounts& counts() const { return counts_; }
 
  private:
@@ -46,12 +43,10 @@ class PacketDecoder::State {
   }
 
   bool has_left_window(std::uint64_t segment) const {
-    if (segment < earliest_) return true;
     return !segments_.empty() && segment + announcement_.window <= segments_.rbegin()->first;
   }
 
   Announcement announcement_;
-  std::uint32_t earliest_ = 0;
   std::map<std::uint32_t, SegmentAssembler> segments_;
   Decoder decoder_{chosen_kernel()};
   PacketCounts counts_;
@@ -69,8 +64,6 @@ PacketDecoder::~PacketDecoder() = default;
 std::vector<DecodedLayer> PacketDecoder::receive(std::span<const std::uint8_t> datagram) {
   return state_->receive(datagram);
 }
-
-void PacketDecoder::skip_to(std::uint32_t segment) { state_->skip_to(segment); }
 
 const PacketCounts& PacketDecoder::counts() const { return state_->counts(); }
 

@@ -151,14 +151,17 @@ TEST(PacketDecoder, AReplayGivesNothingTwice) {
   EXPECT_EQ(decoder.counts().late, broadcast.datagrams.size() / 6 * 2);
 }
 
-TEST(PacketDecoder, TakesNoReplayOfTheSegmentsThatItSkipped) {
-  const SmallBroadcast broadcast(small_plan(), 3);
-  PacketDecoder decoder(broadcast.encoder.announcement());
-  decoder.skip_to(2);
-  decoder.skip_to(1);
-  EXPECT_THAT(receive_all(decoder, broadcast.datagrams),
-              ElementsAreArray(std::span(broadcast.sent).last(3)));
-  EXPECT_EQ(decoder.counts().late, broadcast.datagrams.size() / 3 * 2);
+TEST(PacketDecoder, AReplayKeepsItsOwnNumbersAndCostsTheLiveSegmentNothing) {
+  constexpr std::uint32_t kLive = 5;
+  const SmallBroadcast broadcast(small_plan(), kLive + 1);
+  auto datagrams = broadcast.datagrams;
+  for (std::size_t turn = 0; turn < datagrams.size(); turn += 7) {
+    std::ranges::rotate(datagrams, datagrams.begin() + 7);
+    PacketDecoder decoder(broadcast.encoder.announcement());
+    std::vector<DecodedLayer> layers = receive_all(decoder, datagrams);
+    std::erase_if(layers, [](const DecodedLayer& layer) { return layer.segment < kLive; });
+    EXPECT_THAT(layers, ElementsAreArray(std::span(broadcast.sent).last(3)));
+  }
 }
 
 TEST(PacketDecoder, NeverMixesTwoVersionsOfASegment) {
