@@ -26,7 +26,7 @@ The worst true failure for k from 0.3 to 100, and in brackets the median waste a
 | Dense at first, and then in step | 1.6 (0) | 0.42 (9) | 0.42 (8) |
 | Sparse, each at a random place in its step | 0.62 (1) | 0.46 (28) | 0.49 (21) |
 
-Rayleigh fading is left as it was, and fails at most 0.65% here. At a limit of 0.02%, the worst is 0.027% with a line of sight, and 0.035% without.
+Before [KA4](bugs/KA4-true-fading-fails-oftener.md), Rayleigh fading failed at most 0.65% here. At a limit of 0.02%, the worst is 0.027% with a line of sight, and 0.035% without.
 So the excess is no proof. It makes a line of sight as safe as Rayleigh fading, by measurement.
 
 ## What was chosen

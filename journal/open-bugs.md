@@ -9,10 +9,9 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## A plan that is too small
 
-- [KA4](bugs/KA4-true-fading-fails-oftener.md): Certified plans fail more often under true fading
 - [KA6](bugs/KA6-cap-is-an-estimate.md): A live segment within the encoder's cap can be too large
 - [KA7](bugs/KA7-losses-between-certified-points.md): Where losses alternate, only some losses of a range are certified
-- Left over from [S142](bugs/S142-packets-in-step-with-doppler.md), [L75](bugs/L75-fit-below-the-replay.md)
+- Left over from [L75](bugs/L75-fit-below-the-replay.md)
 
 ## Misses that no fault explains
 

@@ -26,9 +26,4 @@ Sparse layers under a line of sight get more packets, also where they are out of
 
 `tests/cases`, case S142, and the unit tests `DopplerEcho` and `EchoExcess`.
 
-## Still open, with no case
-
-- As of c1d3c1c7, by reading, and not reproduced: The allowance for Doppler echoes is measured, not proved, and still fails 0.56% for 0.5%. Means,
-  `risk` and rehearsals leave it out, so they flatter fixed packets, `--freeze` and `--best-effort`: true failure reached 7%.
-- Fix (not tried): Add the excess to `risk` and the means, and warn in a verdict when it matters. Keep the true-fading program as a test: it is not in
-  the product.
+The risk is [V110](V110-risk-without-echoes.md), and the means are [V111](V111-means-without-echoes.md).

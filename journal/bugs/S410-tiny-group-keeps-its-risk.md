@@ -1,6 +1,6 @@
 # S410: Spare slots do not lower a tiny group's risk
 
-Status: open
+Status: fixed
 Found by: advising on a small crowd, while [planned events](../streams.md) were built. The planner did the same before them.
 
 ## How it showed
@@ -18,12 +18,15 @@ The risk should come before the bitrate. With 80 phones the concourse has six, s
 
 ## Cause
 
-Not traced. That group needs a failure below 1e-4. Probably no policy with so low an aim is certified over all sizes, and `best_bitrate`
-then goes straight back to the aims of `plan_for`.
+The aims were as low as the tables allowed, and no plan was certified at them. `best_bitrate` then went straight back to the aims of `plan_for`.
 
-## Why it is open
+## Fix
 
-Aims between the two would have to be tried, which costs further certificates and changes other plans. The risk that is left is printed.
+The aims go back by a 16th, a quarter and half of the way, in the logarithm. The first row's risk is now 8e-5.
+
+## Cost
+
+Up to three more searches where the first finds nothing.
 
 ## Test
 

@@ -6,6 +6,7 @@ import math
 from cases.harness.case import TMP, conclude, write
 from cases.harness.claims import layercast, rival
 from cases.harness.commands import call
+from cases.harness.tables import record, sum_up
 from cases.marks import case
 from cases.planning.scenarios import LTE, at_min_budget, group, scenario
 
@@ -90,3 +91,22 @@ def test_a_mean_that_is_interpolated_is_not_marked_exact():
 
     marks = mark(0.15), mark([0, 0.4])
     conclude(marks == ("exact", "sampled"), f"one loss and a range are marked {marks}")
+
+
+@case("V113")
+def test_a_mean_over_a_range_of_losses_is_close_to_the_integral():
+    for sources, packets, most in (38, 42, 0.4), (10, 14, 0.9), (100, 130, 0.6), (20, 30, 0.5):
+        file = scenario(
+            budget=packets,
+            video={"layer_packets": [sources]},
+            coding={"scheme": "systematic", "packets": packets},
+            group=[group("a", 3000, loss=[0, most])],
+        )
+        mean = layercast("plan", file)["groups"][0]["mean_success"]
+        true = sum(
+            math.comb(packets, lost) * loss**lost * (1 - loss) ** (packets - lost) / 1000
+            for loss in (most * (step + 0.5) / 1000 for step in range(1000))
+            for lost in range(packets - sources + 1)
+        )
+        record(f"{sources} of {packets}", abs(mean - true) < 0.002, f"{mean:.2%} for {true:.2%}")
+    sum_up()

@@ -4,7 +4,7 @@ import cmath
 import math
 import random
 
-from cases.harness.case import CONTROL, conclude, write
+from cases.harness.case import CONTROL, conclude, need, write
 from cases.harness.commands import as_json
 from cases.marks import case
 
@@ -12,51 +12,52 @@ PACKETS, SOURCES, RICIAN_K, MARGIN_DB = 20, 9, 4, 3
 EVEN = [2 * packet / PACKETS for packet in range(PACKETS)]
 
 
-def true_failure(doppler_hz, seconds=EVEN, sources=SOURCES, margin_db=MARGIN_DB):
+def true_failure(doppler_hz, seconds=EVEN, sources=SOURCES, margin_db=MARGIN_DB, k=RICIAN_K):
     """For packets at these times, under a line of sight and a sum of scattered waves."""
     blocks, waves = 6000, 32
     draw = random.Random(1)
     failures = 0
     for _ in range(blocks):
-        gains = [complex(math.sqrt(RICIAN_K))] * len(seconds)
+        gains = [complex(math.sqrt(k))] * len(seconds)
         for index in range(waves):
             hz = doppler_hz * math.cos(math.pi * (index + draw.random()) / waves)
             turns = [cmath.rect(1, math.tau * hz * second) for second in seconds]
             wave = cmath.rect(math.sqrt(draw.expovariate(waves)), math.tau * draw.random())
             gains = [gain + wave * turn for gain, turn in zip(gains, turns)]
-        level = (RICIAN_K + 1) * 10 ** (-margin_db / 10)
+        level = (k + 1) * 10 ** (-margin_db / 10)
         failures += sum(abs(gain) ** 2 > level for gain in gains) < sources
     return failures / blocks
 
 
-def link(doppler_hz):
+def link(doppler_hz, margin_db=MARGIN_DB, k=RICIAN_K):
     return f"""
 mode = [{{ name = "only", packet_bytes = 1000, sinr_db = 0.26 }}]
 [[group]]
 name = "a"
 phones = 1000
 target_layer = 1
-sinr_db = {MARGIN_DB}
-fading = {{ doppler_hz = {doppler_hz}, rician_k = {RICIAN_K} }}
+sinr_db = {margin_db}
+fading = {{ doppler_hz = {doppler_hz}, rician_k = {k} }}
 """
+
+
+def plan_for_even_packets(channel, packets=PACKETS, sources=SOURCES):
+    scenario = f"""
+budget = {packets}
+segment_ms = 2000
+spread_ms = 0
+video.layer_kbps = [{sources * 4}]
+coding.packets = [{packets}]
+{channel}
+"""
+    return as_json("plan", write("s.toml", scenario))
 
 
 @case("S142")
 def test_the_bound_holds_for_packets_in_step_with_the_doppler_period():
     """Ten packets a second, at 10 Hz with a line of sight, fail no oftener than planned."""
     doppler_hz = 7 if CONTROL else 10
-    scenario = write(
-        "s.toml",
-        f"""
-budget = {PACKETS}
-segment_ms = 2000
-spread_ms = 0
-video.layer_kbps = [{SOURCES * 4}]
-coding.packets = [{PACKETS}]
-{link(doppler_hz)}
-""",
-    )
-    planned = 1 - as_json("plan", scenario)["groups"][0]["worst_success"]
+    planned = 1 - plan_for_even_packets(link(doppler_hz))["groups"][0]["worst_success"]
     true = true_failure(doppler_hz)
     conclude(true <= planned + 0.002, f"{planned:.2%} should fail, and {true:.2%} do")
 
@@ -88,3 +89,27 @@ video.layer_kbps = [{sources * 4}]
         true <= 0.005 and at_lowest <= 0.01,
         f"in {budget} slots {true:.2%} fail, and {at_lowest:.2%} with the headroom spent",
     )
+
+
+@case("V110")
+def test_the_risk_allows_for_packets_in_step_with_the_doppler_period():
+    true = true_failure(10)
+    need(true > 0.01, "true fading keeps the promise")
+    risk = plan_for_even_packets(link(10))["risk"]
+    conclude(risk > 0.5, f"{true:.2%} of the blocks fail, at a risk of {risk:.2g}")
+
+
+@case("V111")
+def test_the_mean_allows_for_packets_in_step_with_the_doppler_period():
+    planned = 1 - plan_for_even_packets(link(10))["groups"][0]["mean_success"]
+    true = true_failure(10)
+    conclude(true <= planned + 0.002, f"{planned:.2%} should fail, and {true:.2%} do")
+
+
+@case("V112")
+def test_the_bound_holds_for_dense_packets_with_none_to_spare():
+    """They meet even the briefest fades of a good seat."""
+    plan = plan_for_even_packets(link(0.4, 26, 0), 60, 60)
+    planned = 1 - plan["groups"][0]["worst_success"]
+    true = true_failure(0.4, [packet / 30 for packet in range(60)], 60, 26, 0)
+    conclude(true <= planned + 0.012, f"{planned:.2%} should fail, and {true:.2%} do")

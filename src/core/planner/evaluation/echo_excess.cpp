@@ -35,10 +35,10 @@ EchoExcess::EchoExcess(std::span<const WeightedPhone> phones)
   const std::optional<RadioLink>& radio = worst_.loss->radio;
   if (!radio) return;
   fading_ = radio->propagation->fading().value_or(Fading());
-  if (fading_.rician_k == 0) return;
+  if (fading_.doppler_hz == 0) return;
   // The levels lie about a third of the fading's deviation apart, and the worst seat is one of
   // them. What lies between two is shared between them.
-  const double step_db = std::min(1.0, 2 / std::sqrt(fading_.rician_k));
+  const double step_db = 2 / std::sqrt(std::max(fading_.rician_k, 4.0));
   const double worst_db = radio->seats->at(worst_.placement);
   for (const auto& [offset_db, chance] : offsets_of(radio->propagation->drift())) {
     for (const auto& [phone, weight] : phones) {
@@ -64,7 +64,7 @@ std::span<const double> EchoExcess::by_count(const UsedSlots& slots, std::uint8_
 double EchoExcess::of(const UsedSlots& slots, std::span<const PlacedLayer> layers) {
   double sum = 0;
   for (const PlacedLayer& layer : layers) {
-    if (!has_line_of_sight() || layer.allocation.source_packets == 0) continue;
+    if (!has_fading() || layer.allocation.source_packets == 0) continue;
     const std::span<const double> excess = by_count(slots.only(layer.slots), layer.allocation.mode);
     if (excess.empty()) continue;
     const std::vector<double> failures = failures_by_packets(layer, 0);

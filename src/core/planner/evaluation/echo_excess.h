@@ -1,4 +1,4 @@
-// How much oftener layers fail under a line of sight than their seat's chain says: as much as they
+// How much oftener layers fail under true fading than their seat's chain says: as much as they
 // do under the slower chain of channel/radio/doppler_echo.h. That differs from layer to layer, so
 // no phone or path can follow it, and it is added to what they find.
 #pragma once
@@ -20,7 +20,7 @@ class EchoExcess {
  public:
   explicit EchoExcess(std::span<const WeightedPhone> phones);
 
-  bool has_line_of_sight() const { return !levels_.empty(); }
+  bool has_fading() const { return !levels_.empty(); }
 
   // For each count below that of the slots, of the chance to hear no more. Empty if there is none.
   std::span<const double> by_count(const UsedSlots& slots, std::uint8_t mode);

@@ -192,10 +192,13 @@ struct Point {
 // How much of some layer's mean failure may lie hidden between a point and the next.
 double doubt_after(std::span<const Point> points, std::size_t index, const Reach& mean,
                    double slight) {
+  // An error in a larger failure would show in the printed share.
+  constexpr double kLargeFailure = 0.1;
   double doubt = 0;
   for (std::size_t layer = 0; layer < mean.chance.size(); ++layer) {
     const double step = points[index].reach.chance[layer] - points[index + 1].reach.chance[layer];
-    doubt = std::max(doubt, std::abs(step) / (1 - mean.chance[layer] + slight));
+    doubt =
+        std::max(doubt, std::abs(step) / std::min(1 - mean.chance[layer] + slight, kLargeFailure));
   }
   return doubt * (points[index + 1].placement - points[index].placement);
 }

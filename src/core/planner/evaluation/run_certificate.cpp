@@ -17,7 +17,7 @@ bool is_shed(const PlacedLayer& layer) {
 double lost_to_echoes(const Promise& promise, const Cases& cases) {
   EchoExcess excess(promise.phones);
   double sum = 0;
-  for (std::size_t index = 0; index < cases.size() && excess.has_line_of_sight(); ++index)
+  for (std::size_t index = 0; index < cases.size() && excess.has_fading(); ++index)
     sum += cases.weights[index] * excess.of(cases.slots, cases.needed(index).layers);
   return sum;
 }

@@ -223,11 +223,13 @@ class Demands {
   mutable std::vector<MadeOnce<Broadcast>> placed_;
 };
 
+}  // namespace
+
 double lost_to_echoes(const Scenario& scenario, const PlannedRun& run,
                       std::span<const SizeClass> met, const Group& group) {
   constexpr std::size_t kPicks = 64;
   EchoExcess excess(judged_phones(group));
-  if (!excess.has_line_of_sight()) return 0;
+  if (!excess.has_fading()) return 0;
   const Ladder ladder = scenario.ladder_of(group);
   const std::size_t end = ladder.in_plan(group.target_layer);
   const std::size_t first = ladder.first_needed_for(group.target_layer);
@@ -240,8 +242,6 @@ double lost_to_echoes(const Scenario& scenario, const PlannedRun& run,
   }
   return sum / all;
 }
-
-}  // namespace
 
 double share_on_target(const PlannedRun& run, std::span<const SizeClass> met, const Group& group,
                        const Precision& precision) {

@@ -97,7 +97,9 @@ std::vector<double> shares_of_crowd(const Scenario& scenario, const Attendance& 
 void add_risk(const Scenario& scenario, const PlannedRun& run, const Group& group,
               GroupPrediction& prediction) {
   const double shed = run.shed_share(scenario.target_in_plan(group));
-  const double mean = failure_when_sent(prediction.mean_success, shed);
+  const double truly =
+      prediction.mean_success - lost_to_echoes(scenario, run, run.classes(), group);
+  const double mean = failure_when_sent(std::max(truly, prediction.worst_success), shed);
   const bool all_alike = kinds_of_phone(group.loss, 0, 1).size() == 1;
   GroupFailure failure =
       measure_group_failure(scenario, run, group, mean,

@@ -99,6 +99,27 @@ std::optional<CertifiedRun> certified_at_either(const Policy& shortest, Policy w
   return !found || (wider && carries_more(wider->policy(), found->policy())) ? wider : found;
 }
 
+// The aims are as low as the tables allow, so a certificate may just miss them. They then go ever
+// further back towards those of `start`, which leave the risk as it comes.
+std::optional<CertifiedRun> certified_at_easier_aims(const Policy& aiming, const Policy& start) {
+  for (const double back : {1.0 / 16, 1.0 / 4, 1.0 / 2}) {
+    Policy eased = aiming;
+    for (std::size_t binding = 0; binding < eased.terms.size(); ++binding) {
+      Terms& terms = eased.terms[binding];
+      const double easiest = binding < start.terms.size()
+                                 ? start.terms[binding].aim
+                                 : eased.tables->allowed()[eased.tables->promise(binding).group];
+      if (easiest <= terms.aim) continue;
+      const double factor = portable_exp(back * portable_log(easiest / terms.aim));
+      terms.aim *= factor;
+      terms.price /= factor;
+    }
+    if (std::ranges::equal(eased.terms, aiming.terms, {}, &Terms::aim, &Terms::aim)) break;
+    if (std::optional<CertifiedRun> found = certified_for_bitrate(for_bitrate(eased))) return found;
+  }
+  return std::nullopt;
+}
+
 // The tables know no trace's worst offset, and an attempt mends only what it saw fail. With ever
 // more room for the promises, the layers above them stay as far as can be certified.
 std::optional<CertifiedRun> certified_with_room(Policy policy) {
@@ -181,6 +202,7 @@ std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest,
   const bool aims_higher =
       guarded.guard < lean.guard ||
       !std::ranges::equal(widest.terms, lean.terms, {}, &Terms::aim, &Terms::aim);
+  if (!found) found = certified_at_easier_aims(aims.policy(), guarded);
   if (!found && aims_higher) found = certified_for_bitrate(for_bitrate(lean));
   if (!found) found = certified_with_room(widest);
   if (!found && aims_higher) found = certified_with_room(for_bitrate(lean));

@@ -23,7 +23,16 @@ Parts parts_of(const Scenario& scenario, const FixedSpread& fixed, std::uint32_t
   return parts;
 }
 
-// With the edge and the modes of the event that needs most.
+// The one whose plan is on air for most segments.
+Planner::Memory& longest_of(const Parts& parts) {
+  std::vector<std::uint64_t> lengths;
+  for (const auto& part : parts) lengths.push_back(part->given().planned_segments().count());
+  for (std::size_t event = 0; event + 1 < parts.size(); ++event) lengths.back() -= lengths[event];
+  return *parts[std::ranges::max_element(lengths) - lengths.begin()];
+}
+
+// With the edge and the modes of the event that needs most. A layer that nobody is promised is only
+// sent for its bitrate, so its mode suits the longest part.
 Scenario as_for_neediest(Scenario scenario, const Parts& parts) {
   std::vector<std::uint32_t> needs(parts.size() - 1);
   in_parallel(needs.size(), threads_for(scenario.budget), [&](std::size_t index) {
@@ -33,6 +42,11 @@ Scenario as_for_neediest(Scenario scenario, const Parts& parts) {
       parts[std::ranges::max_element(needs) - needs.begin()]->budgets().own().policy;
   scenario.spread_edge = neediest.tables->order().spread.edge_percent;
   scenario.coding.modes = neediest.problem().scenario().coding.modes;
+  for (std::size_t layer = 0; layer < scenario.coding.modes.size(); ++layer) {
+    if (neediest.problem().is_promised(layer)) continue;
+    scenario.coding.modes[layer] =
+        longest_of(parts).budgets().own().policy.problem().modes(layer).front();
+  }
   return scenario;
 }
 

@@ -147,6 +147,7 @@ const JointTable& Tables::crowd() const {
 Rates Tables::find_rates(std::size_t layer, std::uint8_t mode, double most_packets) const {
   // The layers of a promise have to share what it allows.
   constexpr double kShare = 0.5;
+  constexpr double kAsGood = 1.05;
   constexpr int kHalvings = 6;
   const Scenario& scenario = problem_.scenario();
   const double sources = problem_.source_packets(problem_.mean_sizes(), layer, mode);
@@ -182,12 +183,15 @@ Rates Tables::find_rates(std::size_t layer, std::uint8_t mode, double most_packe
 
   double too_few = std::min(sources, most_packets);
   double enough = std::min(sources * rates.bare, most_packets);
-  while (excess_with(enough) > kShare && enough < most_packets)
-    too_few = std::exchange(
-        enough, std::min(enough * (enough < 3 * sources * rates.bare ? 1.4 : 4), most_packets));
-  // Where all that there is only just does, the failure has all but stopped falling.
-  const double least = excess_with(enough);
-  const double aim = least > kShare ? 1.05 * least : kShare;
+  double least = excess_with(enough);
+  while (least > kShare && enough < most_packets) {
+    const bool leaps = enough >= 3 * sources * rates.bare;
+    too_few = std::exchange(enough, std::min(enough * (leaps ? 4 : 1.4), most_packets));
+    const double before = std::exchange(least, excess_with(enough));
+    // What is left are outages that outlast a block, and the promise allows for them.
+    if (leaps && before <= std::min(kAsGood * least, 1.0)) break;
+  }
+  const double aim = least > kShare ? kAsGood * least : kShare;
   rates.is_hopeless = least > 1;
   if (!rates.is_hopeless) {
     enough = 1 / largest_for_which(1 / enough, 1 / (least > kShare ? sources : too_few), kHalvings,

@@ -21,9 +21,10 @@ double hz_for(const Fading& fading, const std::vector<double>& ms) {
   return slowed_for_echoes(fading, ms).value_or(fading).doppler_hz;
 }
 
-TEST(DopplerEcho, LeavesRayleighFadingAndDenseOrBriefLayersAlone) {
-  EXPECT_FALSE(slowed_for_echoes({10, 0}, even_bursts(20)));
+TEST(DopplerEcho, LeavesDenseOrBriefLayersAlone) {
   for (int packets = 0; packets < 200; ++packets) {
+    EXPECT_FALSE(slowed_for_echoes({2, 0}, even_bursts(20 + packets))) << packets;
+    EXPECT_FALSE(slowed_for_echoes({10, 0}, even_bursts(120 + packets))) << packets;
     EXPECT_FALSE(slowed_for_echoes({0.4, 4}, even_bursts(packets)));
     EXPECT_FALSE(slowed_for_echoes({2, 4}, even_bursts(5 + packets)));
     EXPECT_FALSE(slowed_for_echoes({10, 4}, even_bursts(23 + packets)));
@@ -42,7 +43,12 @@ TEST(DopplerEcho, SlowsDensePacketsWhoseWindowsAreInStep) {
 }
 
 TEST(DopplerEcho, AWeakLineOfSightSlowsLittle) {
-  EXPECT_GT(hz_for({10, 0.001}, even_bursts(20)), 9);
+  EXPECT_GT(hz_for({10, 0.001}, even_bursts(20)), 0.9 * hz_for({10, 0}, even_bursts(20)));
+}
+
+TEST(DopplerEcho, SlowsSparsePacketsUnderRayleighFading) {
+  for (int packets = 2; packets <= 50; ++packets)
+    EXPECT_LT(hz_for({10, 0}, even_bursts(packets)), 7.5) << packets;
 }
 
 }  // namespace
