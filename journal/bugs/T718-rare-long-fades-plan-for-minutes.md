@@ -1,6 +1,6 @@
 # T718: Rare long fades make `plan` take minutes
 
-Status: fixed
+Status: open
 Found by: an independent tester, who is a model. Its test is case T718 of `tests/cases`.
 
 - Harm: `plan` looks hung.
@@ -8,5 +8,4 @@ Found by: an independent tester, who is a model. Its test is case T718 of `tests
 - Figures: 96 s of CPU time, against 5 s at 0.002. With two modes and alternating losses, there was no answer after 9 minutes.
 - Cause (by reading, and one stack): `Tables::find_rates` adds packets until a layer fails half as often as allowed. If the fades alone cost more, it
   climbs to the limit of slots.
-- Fix: it stops once four times the packets lower the failure by under 5%, if the promise allows what is left.
-- Cost: none known. Where the fades alone break the promise, it still climbs to the limit.
+- Fix (not tried): stop once the failure no longer falls.
