@@ -46,5 +46,6 @@ Kestrel Arena ran in 975 slots with a margin of 50 ms, forced, on two vCPUs of a
 
 Under overload the feed was never more than 114 ms late before, and 90 ms after. Sizing accepts the same crowds.
 A receiver that stops in a cohort holds up its lane for at most an eighth of a block's time, of which a fifth is slack.
+One that crawled kept it for good, until lanes got [a shoulder](bugs/V162-stuttering-receiver-keeps-its-lane.md). The figures above are from before that.
 
 Hosts share no lanes. A core still has as many receivers awake as it has hosts, of which sizing allows nine at that margin.

@@ -1,6 +1,6 @@
 # V162: With a full crowd and a margin of 50 ms, a receiver that is stopped over and over makes others miss
 
-Status: open
+Status: fixed
 Found by: an independent tester, a model.
 
 ## How it showed
@@ -10,16 +10,20 @@ They stay, since one plain pause of a host cost outcomes without them.
 
 ## Cause
 
-By reading: each cohort books the lane anew, so a holder never loses it, however slowly it plays.
+Each cohort books the lane anew, so a holder never loses it, however slowly it plays.
 
 ## Fix
 
-None was tried. Let a receiver play anyway once it has waited an eighth of a block behind one holder.
+A receiver has its lane for its wave and a sixteenth of a block. Then it moves to the lane's shoulder, where it takes turns only with others that overstayed.
+The case had missed 12,427 to 29,750 outcomes in three runs, and now missed none in three.
+
+We did not build two other designs. If waiters played anyway after a while, all would do so at once under overload.
+A holder that compared its CPU time with the clock would also leave when other hosts rightly share its core.
 
 ## Cost
 
-None.
+Under overload, two receivers of a lane can be awake, where one was.
 
 ## Test
 
-`tests/cases`, case V162, which is expected to fail.
+`LaneTest.OneThatCrawlsLosesItSoonAfterItsWave`, and the case V162.

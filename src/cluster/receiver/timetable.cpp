@@ -32,12 +32,16 @@ std::uint32_t waves_for(const Scenario& scenario, std::uint32_t receivers, doubl
   return std::max(1.0, receivers / std::ceil(cores) / std::floor(on_a_core));
 }
 
+Duration wave_length(const SegmentTimes& times, std::uint32_t waves) {
+  // The rest of a frame's time is slack, as it is when a run is sized.
+  return times.frame_length() * 4 / 5 / waves;
+}
+
 Duration wave_delay(const Scenario& scenario, std::uint32_t waves, std::uint32_t number,
                     std::uint32_t segment) {
-  // The rest of a frame's time is slack, as it is when a run is sized.
-  const Duration all_waves = scenario.times().frame_length() * 4 / 5;
   const std::uint32_t first = Random(Stream::kPlayingOrder, {segment}).below(waves);
-  return all_waves / waves * ((std::uint64_t{number} * stride_among(waves) + first) % waves);
+  return wave_length(scenario.times(), waves) *
+         ((std::uint64_t{number} * stride_among(waves) + first) % waves);
 }
 
 }  // namespace layercast::inline receiver

@@ -38,6 +38,9 @@ Interval turn_of(const Scenario& scenario, std::uint32_t segment);
 // So where a machine has too many for that, they take turns in this many waves.
 std::uint32_t waves_for(const Scenario& scenario, std::uint32_t receivers, double cores);
 
+// From the start of one wave to that of the next.
+Duration wave_length(const SegmentTimes& times, std::uint32_t waves);
+
 // From a block's opening until the wave of the receiver with this number in the run. Each segment
 // begins with another wave. Neighbours hold phones of one group, which may all be dear, so their
 // waves lie far apart.

@@ -10,11 +10,13 @@
 #include <cerrno>
 #include <utility>
 
+#include "cluster/receiver/timetable.h"
+
 namespace layercast::inline receiver {
 namespace {
 
 using Moments = std::chrono::duration<std::int64_t, std::ratio<1, 10'000>>;
-constexpr std::int64_t kBytesOfALane = std::int64_t{1} << 44;  // 55 years.
+constexpr std::int64_t kBytesOfATrack = std::int64_t{1} << 44;  // 55 years.
 
 // A futex tells 32 kinds of sleepers apart, so segments go round its bits.
 std::uint32_t only(std::uint32_t segment) { return 1U << segment % 32; }
@@ -34,34 +36,41 @@ bool lock(const Descriptor& file, int type, std::int64_t first_byte, std::int64_
 }  // namespace
 
 Descriptor make_lanes(std::uint32_t receivers) {
-  Descriptor lanes = make_shared_memory("layercast-lanes", receivers * sizeof(std::uint32_t));
+  Descriptor lanes =
+      make_shared_memory("layercast-lanes", std::size_t{2} * receivers * sizeof(std::uint32_t));
   forbid_new_writers(lanes);
   return lanes;
 }
 
-WaveLane::WaveLane(Descriptor lanes, std::uint32_t number, const SegmentTimes& times)
+WaveLane::WaveLane(Descriptor lanes, std::uint32_t number, const SegmentTimes& times,
+                   std::uint32_t waves)
     : lanes_(std::move(lanes)),
       bells_(lanes_, Mapping::Access::kReadOnly),
-      bell_(reinterpret_cast<const std::uint32_t*>(bells_.bytes().data()) + number),
-      first_byte_(number * kBytesOfALane),
+      number_(number),
       patience_((times.deadline(0) - times.opening(0)) / 16),
-      booking_(std::min(times.margin(), patience_)) {}
+      booking_(std::min(times.margin(), patience_)),
+      longest_stay_(wave_length(times, waves) + patience_) {}
 
 bool WaveLane::enter(std::uint32_t segment, Instant now) {
   const bool moves_on = std::exchange(segment_, segment).value_or(segment) != segment;
+  if (moves_on) stay_ends_ = Instant::max();
+  if (const bool overstays = now >= stay_ends_; overstays != is_on_shoulder_) {
+    vacate();
+    is_on_shoulder_ = overstays;
+  }
   // Or the one that it calls would find the lane taken.
   if (moves_on) cancel_booking();
   is_inside_ = !(moves_on && call_one_of(those_before(segment))) &&
-               lock(lanes_, F_WRLCK,
-                    first_byte_ + std::chrono::floor<Moments>(now.time_since_epoch()).count(),
-                    std::chrono::ceil<Moments>(booking_).count());
+               book(now, is_on_shoulder_ ? now + booking_ : std::min(now + booking_, stay_ends_));
+  if (is_inside_) stay_ends_ = std::min(stay_ends_, now + longest_stay_);
   return is_inside_;
 }
 
 void WaveLane::leave() {
   if (!std::exchange(segment_, std::nullopt)) return;
-  cancel_booking();
-  call_one_of(FUTEX_BITSET_MATCH_ANY);
+  vacate();
+  stay_ends_ = Instant::max();
+  is_on_shoulder_ = false;
 }
 
 bool WaveLane::await_turn() const {
@@ -69,14 +78,32 @@ bool WaveLane::await_turn() const {
   const Duration until = std::chrono::steady_clock::now().time_since_epoch() + patience_;
   const auto seconds = std::chrono::floor<std::chrono::seconds>(until);
   const timespec limit{seconds.count(), (until - seconds).count()};
-  syscall(SYS_futex, bell_, FUTEX_WAIT_BITSET, 0, &limit, nullptr, only(*segment_));
+  syscall(SYS_futex, bell(), FUTEX_WAIT_BITSET, 0, &limit, nullptr, only(*segment_));
   return true;
 }
 
-bool WaveLane::call_one_of(std::uint32_t segments) const {
-  return syscall(SYS_futex, bell_, FUTEX_WAKE_BITSET, 1, nullptr, nullptr, segments) > 0;
+const std::uint32_t* WaveLane::bell() const {
+  return reinterpret_cast<const std::uint32_t*>(bells_.bytes().data()) + track();
 }
 
-void WaveLane::cancel_booking() const { lock(lanes_, F_UNLCK, first_byte_, kBytesOfALane); }
+bool WaveLane::book(Instant from, Instant to) const {
+  return lock(
+      lanes_, F_WRLCK,
+      track() * kBytesOfATrack + std::chrono::floor<Moments>(from.time_since_epoch()).count(),
+      std::chrono::ceil<Moments>(to - from).count());
+}
+
+void WaveLane::vacate() const {
+  cancel_booking();
+  call_one_of(FUTEX_BITSET_MATCH_ANY);
+}
+
+bool WaveLane::call_one_of(std::uint32_t segments) const {
+  return syscall(SYS_futex, bell(), FUTEX_WAKE_BITSET, 1, nullptr, nullptr, segments) > 0;
+}
+
+void WaveLane::cancel_booking() const {
+  lock(lanes_, F_UNLCK, track() * kBytesOfATrack, kBytesOfATrack);
+}
 
 }  // namespace layercast::inline receiver

@@ -1,8 +1,9 @@
 // The receivers of a host that follow each other through the waves share a lane, and only one of
 // them plays at a time. The timetable sees to that until something delays them. The lane then keeps
 // them from taking each other's core while a margin runs, and their host within its share of the
-// cores. Whoever stops or dies in a lane holds the others up for an eighth of a block's time at
-// most.
+// cores. Whoever overstays its wave moves to the lane's shoulder, where it is in the way only of
+// others that did. So one that stops, crawls or dies holds the rest up for an eighth of a block's
+// time at most.
 //
 // No receiver may write memory that another reads, so the kernel keeps the book. A lane is a range
 // of a file's offsets, in which each byte stands for a moment, and a process locks the moments that
@@ -24,7 +25,7 @@ Descriptor make_lanes(std::uint32_t receivers);
 class WaveLane {
  public:
   // `lanes` is from make_lanes(). A process has only one.
-  WaveLane(Descriptor lanes, std::uint32_t number, const SegmentTimes& times);
+  WaveLane(Descriptor lanes, std::uint32_t number, const SegmentTimes& times, std::uint32_t waves);
 
   // Books it for a cohort that begins now, unless another has it or waits with an earlier segment.
   bool enter(std::uint32_t segment, Instant now);
@@ -35,16 +36,22 @@ class WaveLane {
   bool await_turn() const;
 
  private:
+  std::uint32_t track() const { return 2 * number_ + (is_on_shoulder_ ? 1 : 0); }
+  const std::uint32_t* bell() const;  // A futex.
+  bool book(Instant from, Instant to) const;
+  void vacate() const;
   bool call_one_of(std::uint32_t segments) const;
   void cancel_booking() const;
 
   const Descriptor lanes_;
   const Mapping bells_;
-  const std::uint32_t* bell_;  // A futex.
-  const std::int64_t first_byte_;
+  const std::uint32_t number_;
   const Duration patience_;
   const Duration booking_;
+  const Duration longest_stay_;
   std::optional<std::uint32_t> segment_;  // Of the last try.
+  Instant stay_ends_ = Instant::max();    // Once it has entered for that segment.
+  bool is_on_shoulder_ = false;
   bool is_inside_ = false;
 };
 

@@ -17,7 +17,7 @@ using namespace std::chrono_literals;
 class LaneTest : public testing::Test {
  protected:
   WaveLane open(std::uint32_t number) const {
-    return {Descriptor(dup(lanes.get())), number, scenario.times()};
+    return {Descriptor(dup(lanes.get())), number, scenario.times(), waves};
   }
 
   // To the kernel's locks, a thread with its own descriptors is another process.
@@ -26,7 +26,7 @@ class LaneTest : public testing::Test {
     const int own = copies.emplace_back(dup(lanes.get())).get();
     return std::async(std::launch::async, [=, this] {
       EXPECT_EQ(unshare(CLONE_FILES), 0);
-      WaveLane lane(Descriptor(own), number, scenario.times());
+      WaveLane lane(Descriptor(own), number, scenario.times(), waves);
       return deed(lane);
     });
   }
@@ -48,6 +48,7 @@ class LaneTest : public testing::Test {
   }
 
   Scenario scenario{.deadline_ms = 3'600'000, .spread_ms = 3'599'950};
+  std::uint32_t waves = 2;
   const Descriptor lanes = make_lanes(2);
   std::vector<Descriptor> copies;  // ThreadSanitizer takes equal numbers for one descriptor.
   const Instant now{100h};
@@ -78,6 +79,39 @@ TEST_F(LaneTest, OrSoonerWhereTheOthersCannotSpareThat) {
   ASSERT_TRUE(lane.enter(0, now));
   EXPECT_FALSE(is_free(0, now + 9ms));
   EXPECT_TRUE(is_free(0, now + 10ms));
+}
+
+// V162
+TEST_F(LaneTest, OneThatCrawlsLosesItSoonAfterItsWave) {
+  scenario = {.segment_ms = 1600, .deadline_ms = 1600, .spread_ms = 0};
+  for (const std::uint32_t count : {2, 10, 40}) {
+    for (const Duration pace : {1ms, 20ms, 99ms}) {
+      waves = count;
+      const Instant end = now + 1280ms / waves + 100ms;
+      WaveLane lane = open(0);
+      for (Instant at = now; at < end; at += pace) ASSERT_TRUE(lane.enter(0, at));
+      EXPECT_FALSE(is_free(0, end - 1ms));
+      EXPECT_TRUE(is_free(0, end));
+      EXPECT_TRUE(lane.enter(0, end + pace));
+      EXPECT_TRUE(is_free(0, end + pace));
+      EXPECT_TRUE(is_free(1, end + pace));
+      EXPECT_TRUE(lane.enter(1, end + pace));
+      EXPECT_FALSE(is_free(0, end + pace));
+    }
+  }
+}
+
+TEST_F(LaneTest, ThoseThatOverstayTakeTurnsToo) {
+  WaveLane lane = open(0);
+  ASSERT_TRUE(lane.enter(0, now));
+  ASSERT_TRUE(lane.enter(0, now + 1h));
+  const auto overstays = [this](WaveLane& other) {
+    EXPECT_TRUE(other.enter(0, now));
+    return other.enter(0, now + 1h);
+  };
+  EXPECT_FALSE(as_another(0, overstays).get());
+  lane.leave();
+  EXPECT_TRUE(as_another(0, overstays).get());
 }
 
 TEST_F(LaneTest, OneThatLeavesCallsTheNext) {

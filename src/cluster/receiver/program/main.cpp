@@ -95,8 +95,10 @@ void start(std::span<char*> words) {
   const PhoneShare share{settings.assignment(), invocation.host, *number};
   const LeanHeap heap(share.phones());
   std::optional<WaveLane> lane;
-  if (Descriptor lanes(invocation.lanes); invocation.waves > 1)
-    lane.emplace(std::move(lanes), *number / invocation.waves, settings.scenario.times());
+  if (Descriptor lanes(invocation.lanes); invocation.waves > 1) {
+    lane.emplace(std::move(lanes), *number / invocation.waves, settings.scenario.times(),
+                 invocation.waves);
+  }
   Receiver receiver(settings, share, ring, table, invocation.waves, lane ? &*lane : nullptr);
 
   // Page faults near the first deadline would cost outcomes. On air, resuming comes first.
