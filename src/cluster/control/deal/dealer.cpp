@@ -6,7 +6,9 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <set>
 
+#include "cluster/control/sizing/restarts.h"
 #include "cluster/feed/uplink/tree.h"
 #include "core/scenario/wording.h"
 
@@ -108,6 +110,30 @@ std::vector<Tenants> nodes_on(std::span<const ClusterMachine> machines, std::uin
   return all;
 }
 
+// Nothing holds a starting node to some of the cores, as a local run does. But it takes as many.
+double share_beside_restarts(const ClusterMachine& machine, const Scenario& scenario) {
+  const auto is_here = [&](std::string_view name) {
+    return std::ranges::count(machine.back_end, name, &Node::name) > 0;
+  };
+  if (restarts_of(scenario, is_here).empty()) return 1;
+  return 1 - cores_for_restarts(machine.speed.cores) / machine.speed.cores;
+}
+
+// Other hosts can take a weak host's phones, but not the back end's work or a host's restart.
+std::optional<Shortage> refuse_outright(const ClusterMachine& machine, const Scenario& scenario,
+                                        const Tenants& nodes) {
+  const auto& [cores, costs, processor] = machine.speed;
+  if (!machine.back_end.empty()) {
+    if (auto refusal = refuse_nodes(cores, scenario, costs, nodes)) return refusal;
+  }
+  std::set<std::string, std::less<>> hosts;
+  for (const std::uint32_t host : machine.hosts)
+    hosts.insert(Node{.role = RoleKind::kHost, .index = host}.name());
+  return refuse_host_restarts(cores, scenario, restarts_of(scenario, [&](std::string_view name) {
+                                return hosts.contains(name);
+                              }));
+}
+
 struct Room {
   double for_each_host = 0;
   std::optional<Shortage> refusal;  // Why there is none.
@@ -123,7 +149,8 @@ Room room_on(const ClusterMachine& machine, const Scenario& scenario, Tenants te
   const auto& [cores, costs, processor] = machine.speed;
   if (const std::optional<Shortage> refusal = refuse_receivers(cores, scenario, costs, tenants))
     return {.refusal = at_machine_of(first_node_of(machine), *refusal)};
-  const double phones = load_on(cores, scenario, costs, tenants).for_phones / costs.phone.cores;
+  const double phones = share_beside_restarts(machine, scenario) *
+                        load_on(cores, scenario, costs, tenants).for_phones / costs.phone.cores;
   return {std::min(phones, 1e9) / tenants.hosts};
 }
 
@@ -177,10 +204,7 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
     if (const double each = room_with(index, seats); seats > each)
       fit = std::min(fit, each * phones / seats);
 
-    // Other hosts can take a weak host's phones, but nobody can take the back end's work.
-    if (machine.back_end.empty()) continue;
-    if (const auto own =
-            refuse_nodes(machine.speed.cores, scenario, machine.speed.costs, nodes[index])) {
+    if (const auto own = refuse_outright(machine, scenario, nodes[index])) {
       refusal = at_machine_of(first_node_of(machine), *own);
       fit = 0;
       break;

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "cluster/control/sizing/restarts.h"
 #include "cluster/layout/layout.h"
 #include "core/base/error.h"
 
@@ -35,16 +36,10 @@ constexpr std::uint32_t kQuickestCommitMs = 2;
 
 constexpr std::string_view kHostPrefix = "host-";
 
-bool restarts_back_end(const Scenario& scenario) {
-  return std::ranges::any_of(scenario.faults, [](const Fault& fault) {
-    return (fault.kind == FaultKind::kKill || fault.kind == FaultKind::kRestart) &&
-           !fault.node.starts_with(kHostPrefix);
-  });
-}
+bool is_host(std::string_view node) { return node.starts_with(kHostPrefix); }
 
-// Nodes that start together take turns on these. With fewer, the store would be out for longer.
-double cores_for_restarts(const Machine& machine) {
-  return std::min(machine.cores / 2, std::clamp(std::round(machine.cores / 3), 1.0, 3.0));
+bool restarts_back_end(const Scenario& scenario) {
+  return !restarts_of(scenario, std::not_fn(is_host)).empty();
 }
 
 // What the scheduler gives so many hosts even while the whole back end is busy.
@@ -56,7 +51,7 @@ double cores_held_by_weight(const Machine& machine, std::uint32_t hosts) {
 std::uint32_t default_hosts(const Scenario& scenario) {
   std::uint32_t hosts = std::min(kUsualHosts, scenario.phones());
   for (const Fault& fault : scenario.faults) {
-    if (!fault.node.starts_with(kHostPrefix)) continue;
+    if (!is_host(fault.node)) continue;
     std::uint32_t number = 0;
     std::from_chars(&fault.node[kHostPrefix.size()], &fault.node[fault.node.size()], number);
     hosts = std::max(hosts, number);
@@ -105,7 +100,7 @@ CpuSplit split_for(const Machine& machine, const Scenario& scenario, const Costs
   if (urgent <= cores_held_by_weight(machine, hosts) || load.back_end >= machine.cores) return {};
   // Each side gets half of what is spare.
   const double cpus = std::max(
-      {std::ceil(load.back_end), cores_for_restarts(machine), (machine.cores - urgent) / 2});
+      {std::ceil(load.back_end), cores_for_restarts(machine.cores), (machine.cores - urgent) / 2});
   const Duration tower = costs.planning + costs.encoding;
   return {.back_end = static_cast<std::uint32_t>(cpus),
           .is_set_aside = restarts_back_end(scenario),
@@ -128,7 +123,7 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
 
   Sizing sizing;
   sizing.hosts = choice.hosts.value_or(default_hosts(scenario));
-  const double for_restarts = restarts_back_end(scenario) ? cores_for_restarts(machine) : 0;
+  const double for_restarts = restarts_back_end(scenario) ? cores_for_restarts(machine.cores) : 0;
   const Machine for_hosts{machine.cores - for_restarts};
   const std::uint32_t most = most_to_restart(costs.receiver.start, scenario, for_hosts.cores);
   sizing.receivers_per_host = choice.receivers_per_host.value_or(
@@ -156,6 +151,8 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
   std::optional<Shortage> refusal = refuse_memory(
       kFixedBytes + memory_for(scenario, costs.stored_plan, all), machine.free_memory);
   if (!refusal) refusal = refuse_receivers(machine.cores, scenario, costs, all);
+  if (!refusal)
+    refusal = refuse_host_restarts(for_hosts.cores, scenario, restarts_of(scenario, is_host));
   if (refusal) {
     sizing.limit = refusal->limit + (refusal->is_for_waking ? hint : "");
     sizing.remedy = refusal->remedy;

@@ -187,5 +187,45 @@ TEST_F(Dealer, TakesFewerReceiversOnlyIfTheyHoldEachOtherUp) {
   EXPECT_EQ(best_receivers_per_host(scenario, 1, 40, machines), 3);
 }
 
+// V62
+TEST_F(Dealer, RefusesRestartsThatHostsCouldNotMakeInTimeAsALocalRunDoes) {
+  add_machines(1, 2, 20'000, 8);
+  const auto accepts = [&](std::uint32_t segment_ms, std::uint32_t restarted, double apart_s) {
+    Scenario scenario{
+        .packet_bytes = 1400, .budget = 30, .groups = {{.name = "all", .phones = 80}}};
+    scenario.segments = 1000;
+    scenario.segment_ms = scenario.deadline_ms = segment_ms;
+    scenario.spread_ms = 0;
+    for (std::uint32_t host = 0; host < restarted; ++host)
+      scenario.faults.push_back(
+          {.node = "host-" + std::to_string(host + 1), .at_s = 1 + host * apart_s});
+    const bool fits = deal_phones(scenario, hosts, 1, machines).phones_that_fit > 0;
+    const Sizing local =
+        size_for({2, 1'000'000'000'000}, scenario, machines[0].speed.costs, {hosts, 1});
+    EXPECT_EQ(local.phones_that_fit > 0, fits) << local.limit;
+    return fits;
+  };
+  EXPECT_TRUE(accepts(60, 0, 0));
+  EXPECT_FALSE(accepts(60, 1, 0));
+  EXPECT_TRUE(accepts(100, 1, 0));
+  EXPECT_FALSE(accepts(100, 4, 0));
+  EXPECT_FALSE(accepts(200, 8, 0.01));
+  EXPECT_TRUE(accepts(200, 8, 0.5));
+  EXPECT_TRUE(accepts(1000, 8, 0));
+}
+
+// V63
+TEST_F(Dealer, LeavesRoomOnlyWhereTheScenarioRestartsTheBackEnd) {
+  add_machines(2, 2, 20'000);
+  machines[0].back_end.push_back({.role = RoleKind::kStore, .index = 0});
+  machines[1].back_end.push_back({.role = RoleKind::kStore, .index = 1});
+  Scenario scenario{
+      .packet_bytes = 1400, .budget = 1000, .groups = {{.name = "all", .phones = 40'000}}};
+  scenario.segments = 10;
+  scenario.faults = {{.node = "store-1", .at_s = 1}};
+  const PhoneAssignment dealt{40'000, hosts, 40, deal_phones(scenario, hosts, 40, machines).deal};
+  EXPECT_NEAR(1.0 * dealt.seats(0) / dealt.seats(1), 0.5, 0.03);
+}
+
 }  // namespace
 }  // namespace layercast
