@@ -51,4 +51,4 @@ each first. Where a fix left something over, the end of its file says what.
 - [KA28](bugs/KA28-fixes-without-a-test.md): Some fixes have no test that fails without them
 - [KA29](bugs/KA29-promise-check-left-gaps.md): The check of 0.6.0's promises left out the full crowd and several faults
 - [KA30](bugs/KA30-systems-never-tried.md): Some supported systems were never tried
-- Left over from [S100](bugs/S100-planted-bug-caught-by-luck.md), [S400](bugs/S400-map-in-any-order.md)
+- Left over from [S100](bugs/S100-planted-bug-caught-by-luck.md)

@@ -19,8 +19,7 @@ They are a repeated field, with the same bytes on the wire. All 19 fuzzers then 
 
 `tests/fuzz/seeds/feed_message/three-earlier-runs`, which fails the earlier code.
 
-## Still open, with no case
+## Fuzzers stop by a count
 
-- As of c1d3c1c7, by reading, and not reproduced: Its cause is gone. But it is the second fuzzer failure by chance, after J360. Fuzzers stop by time,
-  so a faster machine can still find a new one, while the fixed seed explores little.
-- Fix (not tried): Stop by a count of inputs in CI, and explore apart from it.
+This was the second fuzzer to fail by chance, after J360. They stopped by time, so a faster machine tried inputs that no other had.
+In CI each now tries a fixed number, which is what it had reached in its ten seconds, rounded up. `.ci/fuzz NAME SECONDS 0` still explores.

@@ -1,6 +1,6 @@
 # V62: With short segments, `run` accepts hosts that cannot resume in time
 
-Status: open
+Status: fixed
 Found by: an independent tester, a model.
 
 ## How it showed
@@ -13,13 +13,19 @@ Sizing counts the start of a host's receivers, but not its own start, links and 
 
 ## Fix
 
-None yet. We meant to count the receivers of all hosts on a machine, but a trial refuted that: eight hosts took 4 segments of 200 ms with 8 receivers each, as with 100.
-To refuse all such layouts would refuse runs that work while nothing restarts.
+Both kinds of run count 160 ms of a core for each host that the scenario restarts, with the usual fifth of the cores as slack. They refuse restarts that lie too close for that.
+A trace of one start found no wait to remove: 28 ms went to loading the program, and 60 ms to the handshakes of a dozen links.
+
+With no slack, 3 of 14 runs at the shortest accepted segments took three segments, on a busy machine. They had one to eight hosts on one to three vCPUs.
+
+We first meant to count the receivers of all hosts on a machine, but a trial refuted that: eight hosts took 4 segments of 200 ms with 8 receivers each, as with 100.
+
+A scenario that restarts no host is accepted as before, since it works. If a host is then killed from outside, `broken` is the true verdict, and names the slow host.
 
 ## Cost
 
-None.
+A scenario that restarts a host needs segments of over 80 ms, or `--force`.
 
 ## Test
 
-Case V62, which is expected to fail.
+`Dealer.RefusesRestartsThatHostsCouldNotMakeInTimeAsALocalRunDoes`, and the case V62.

@@ -754,3 +754,29 @@ def test_late_decodes_do_not_count_if_their_frozen_host_dies():
     need(played, "the host reported nothing after the freeze")
     late = sorted({row.segment for row in played if row.layer and not row.absent})
     conclude(not late, f"{verdict['verdict']}; late and yet on time: segments {late}")
+
+
+@fault_case("V170")
+def test_a_frozen_tower_makes_no_phone_absent():
+    """Tower 1 freezes with its clock for 0.6 s, some 25 ms before the hosts ask it for the time,
+    as they do at each deadline. Nothing strikes the hosts, so none of their phones is absent.
+
+    With --control, the tower's clock goes on meanwhile.
+    """
+    scenario = "segments = 48\nsegment_ms = 250\ndeadline_ms = 250\nspread_ms = 0\n" + STAND
+    clock = OwnClock()
+    cluster = bare_cluster(2, prefix=lambda name: clock.prefix if name == "tower-1" else ())
+    options = ["--cluster", cluster.path, "--receivers-per-host=1", "--phones=40", "--wait=10"]
+    run = Run("run", scenario, *options).on_air()
+    for at_s in (1.225, 3.21, 5.24, 7.195, 9.255):
+        run.at(at_s)
+        cluster.signal(signal.SIGSTOP, "tower-1")
+        time.sleep(0.602)
+        clock.put_forward(0 if CONTROL else -0.6)
+        cluster.signal(signal.SIGCONT, "tower-1")
+    verdict = run.result()
+    pauses = sum(cluster.log(host).count("stood still") for host in ("host-1", "host-2"))
+    conclude(
+        not verdict["absent"],
+        f"{verdict['verdict']}; absent {verdict['absences']}; the hosts tell of {pauses} pauses",
+    )

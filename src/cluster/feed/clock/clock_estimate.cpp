@@ -65,14 +65,15 @@ bool ClockEstimate::learn(const TimeAnswer& answer, Instant now, const TimeSourc
   const Instant asked_before = std::exchange(vote.asked, answer.asked);
   vote.way_back = std::min(vote.way_back, round_trip);
   // An answer that was held up on its way back agrees with a clock that has stood still.
-  const bool came_promptly = agrees && lateness <= vote.quickest + kMostSlip;
+  const bool is_late = lateness > vote.quickest + kMostSlip;
+  const bool came_promptly = agrees && !is_late;
   const bool is_steady = std::exchange(vote.came_promptly, came_promptly) && came_promptly;
   vote.rank = source.rank;
   if (came_promptly && source.rank >= TimeRank::kTower) {
     in_company_at_ = std::max(in_company_at_, answer.asked);
   }
   vote.is_constant = source.is_constant;
-  if (agrees || rests_on_hearsay || prevails(vote, now)) {
+  if (agrees || rests_on_hearsay || prevails(vote, is_late, now)) {
     if (!agrees) replace_clock(told, now);
     vote.overruled_since.reset();
   } else if (!vote.overruled_since) {
@@ -109,6 +110,10 @@ Duration ClockEstimate::suspected_freeze(Vote& vote, Duration growth) const {
 
 void ClockEstimate::replace_clock(const RunClock& told, Instant now) {
   const RunClock before = *std::exchange(clock_, told);
+  // An answer that wins as a slip can move the lower bound by no more than one.
+  if (const Duration least = before.at_least(now) - kMostSlip;
+      told.at_least(now) < least && least <= told.at_most(now))
+    clock_ = between(least, told.at_most(now), now);
   if (gap(before, told, now) <= kMostSlip) return;
   std::vector<std::string> witnesses;
   for (const auto& [peer, vote] : votes_) {
@@ -201,10 +206,11 @@ ClockEstimate::Support ClockEstimate::support_for(const RunClock& clock, Instant
   return support;
 }
 
-bool ClockEstimate::prevails(const Vote& vote, Instant now) const {
+bool ClockEstimate::prevails(const Vote& vote, bool is_late, Instant now) const {
   const Support theirs = support_for(vote.clock, now);
   const int ours = support_for(*clock_, now).votes;
-  if (gap(vote.clock, *clock_, now) > kMostSlip) {
+  // A question that waited out a freeze hides that much of the lag in its round trip.
+  if (gap(vote.clock, *clock_, now) > (is_late ? Duration::zero() : kMostSlip)) {
     return theirs.votes > ours && theirs.peers > 1 &&
            now - vote.overruled_since.value_or(now) >= kInsistence;
   }

@@ -92,7 +92,7 @@ class ClockEstimate {
   void replace_clock(const RunClock& told, Instant now);
   Support support_for(const RunClock& clock, Instant now) const;
   bool outvotes_those_ahead(const Vote& vote, Instant now) const;
-  bool prevails(const Vote& vote, Instant now) const;
+  bool prevails(const Vote& vote, bool is_late, Instant now) const;
 
   std::optional<RunClock> clock_;
   std::map<std::string, Vote> votes_;  // By peer.

@@ -127,6 +127,31 @@ TEST_F(Vote, APeerCannotDragTheClockAwayInSmallSteps) {
   EXPECT_EQ(after(1, {}), 0ms);
 }
 
+// V170
+TEST_F(Vote, AQuestionThatWaitsOutAPeersFreezeDoesNotPutTheClockBack) {
+  const TimeSource keeper{"operator"};
+  const TimeSource newcomer{"host-3", TimeRank::kRelay};
+  for (const TimeSource& frozen : {peers[0], peers[2], keeper, newcomer}) {
+    for (const Duration freeze : {55ms, 90ms, 600ms, 2000ms}) {
+      for (Duration before = 0ms; before < std::min<Duration>(freeze, 70ms); before += 7ms) {
+        SCOPED_TRACE(frozen.name + " " + std::to_string(freeze / 1ms) + " " +
+                     std::to_string(before / 1ms));
+        estimate = {};
+        after(2, {});
+        estimate.learn(exact_answer(Instant(now), now), Instant(now), keeper);
+        estimate.learn(exact_answer(Instant(now + before), now), Instant(now + freeze), frozen);
+        now += freeze + 1ms;
+        estimate.learn(exact_answer(Instant(now), now - freeze), Instant(now), frozen);
+        // A first answer may be slow for its distance.
+        EXPECT_LE(now - estimate.clock()->at_least(Instant(now)),
+                  frozen.name == newcomer.name ? kMostSlip + 1ms : 1ms);
+        EXPECT_EQ(after(frozen.name == newcomer.name ? 3 : 1, {}), 0ms);
+        EXPECT_FALSE(estimate.leaps().lapse());
+      }
+    }
+  }
+}
+
 TEST_F(Vote, PeersThatAgreeAreFollowedForwardsAtOnceAndBackwardsIfTheyInsist) {
   after(1, {});
   EXPECT_EQ(after(1, {5s, 5s, 5s}), 5s);
