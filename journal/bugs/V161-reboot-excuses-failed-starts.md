@@ -1,24 +1,31 @@
-# V161: A reboot turns a host's failed starts before it into time `down`
+# V161: A reboot excuses all the starts that failed before it
 
-Status: open
+Status: fixed
 Found by: an independent tester, a model.
 
 ## How it showed
 
-A host's starts failed for 6 to 8 s, until its machine rebooted. The run was `kept`, with `slowest_resume` 1. Without the reboot it is `broken`.
+A host's starts failed for 6 s, until a reboot cured that. The run was `kept`, and `slowest_resume` was 1. Without the reboot it was `broken`, with 7.
 
 ## Cause
 
-The word that failed starts leave is dropped if it is of another boot.
+The fix of [V3](V3-failed-starts-pass-for-down.md) dropped a `failed-starts` of another boot, since its instants mean nothing. But its length does.
 
 ## Fix
 
-None was tried. Let the supervisor tell the collectors, or the successor mark another boot's word.
+The length outlasts any number of reboots, until the node has run. It counts as if it had ended with this boot's first try. The file is now replaced in one step, and synced.
+
+If the run is over by then, nothing says whether those starts failed on air. The host's mark then stands, so the gap is not `down`.
+
+A mark alone would not do, since the process that begins voids its own.
 
 ## Cost
 
-None.
+Starts that failed between the host's enrolment and air time can count as on air. Starts that failed after an unfinished run, and then a reboot, leave that run's gap unproven.
+Each failed start waits for a sync.
 
 ## Test
 
-`tests/cases`, case V161, which is expected to fail.
+`tests/cases`, case V161. `FailedStartsTest.AddUpOverRebootsUntilTheNodeHasRun`, `Lineage.AMarkThatIsUpheldDoesNotNameTheIncarnationThatThenBegins`.
+
+TO RUN: those, and cases V3, V3b, V160, O11 and T402.

@@ -75,6 +75,10 @@ std::optional<Incarnation> Lineage::mark() {
                      .mark = Incarnation::Mark{id_}};
 }
 
+void Lineage::uphold_mark() {
+  if (marked_ && predecessor_) id_ = random_id();
+}
+
 Incarnation Lineage::begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed) {
   const bool same_run = progress_ && progress_->incarnation.run == run;
   // An enrolment proves nothing to its own process, which may have come to an empty disk.

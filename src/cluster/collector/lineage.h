@@ -65,6 +65,8 @@ class Lineage {
   std::optional<Incarnation> close_despite_mark() { return std::exchange(held_back_, {}); }
   // This process runs, and cannot begin. Once.
   std::optional<Incarnation> mark();
+  // Before begin(), which would void that mark.
+  void uphold_mark();
 
   // The predecessor got as far as `sealed`, whatever its disk says.
   Incarnation begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed);

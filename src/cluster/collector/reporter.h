@@ -59,6 +59,7 @@ class Reporter {
   bool is_astray() const { return lineage_.is_astray(); }
   void begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed = 0);
   void mark();
+  void uphold_mark() { lineage_.uphold_mark(); }
   void mark_feed_failure(Incarnation::Mark::FeedFailure failure);
   // This process seals no more batches. Its drafts stand in for those that it owes.
   void say_goodbye();

@@ -68,7 +68,7 @@ class Host final : public Role {
         looks_(context.loop.every(kLookPeriod, [this] { look(); })) {
     if (start.pause) watch_.note_pause(start.pause->from, start.pause->to);
     // It may never learn the run time, and so how much of that was on air.
-    if (start.failed_for >= kLead / 2) reporter_.mark();
+    if (start.failed_for + start.failed_before_reboot >= kLead / 2) reporter_.mark();
   }
 
   ~Host() override {
@@ -105,6 +105,14 @@ class Host final : public Role {
   }
 
  private:
+  // In this boot.
+  Instant first_try() const {
+    return start_.failed_for > Duration::zero() ? start_.failed_from : start_.at;
+  }
+
+  // No run's end can then be shown to have come before them.
+  bool has_undated_failures() const { return start_.failed_before_reboot >= kLead / 2; }
+
   void say_goodbye() {
     looks_.reset();
     if (run_ && run_->has_begun()) reporter_.say_goodbye();
@@ -139,7 +147,9 @@ class Host final : public Role {
     try {
       run_.emplace(context_.loop, context_.metrics, settings, host, watch_, handlers(scenario),
                    hosts_here(settings));
-      run_->note_failed_starts(start_.failed_from, start_.failed_for);
+      // Those before a reboot are put as late as they can have been.
+      run_->note_failed_starts(first_try() - start_.failed_before_reboot,
+                               start_.failed_for + start_.failed_before_reboot);
     } catch (const MachineFailure& error) {
       set_up_failure_ = error.what();
       if (set_up_failure_ != earlier_failure) spdlog::error("{}", with_limit(set_up_failure_));
@@ -207,8 +217,7 @@ class Host final : public Role {
   void look() {
     reporter_.listen();
     confirm_earlier_runs();
-    const Instant first_try = start_.failed_for > Duration::zero() ? start_.failed_from : start_.at;
-    if (feed_.clock() && origin(BootClock::now()) < first_try) {
+    if (feed_.clock() && origin(BootClock::now()) < first_try() && !has_undated_failures()) {
       reporter_.close_run_despite_mark();
     }
     if (feed_.predates_start()) reporter_.confirm_enrolment();
@@ -278,6 +287,7 @@ class Host final : public Role {
   }
 
   void begin(const Scenario& scenario, std::uint32_t first_segment) {
+    if (first_segment >= scenario.segments && has_undated_failures()) reporter_.uphold_mark();
     reporter_.begin(run_id_, first_segment, feed_.remembered_progress());
     const Instant now = BootClock::now();
     note_missed_start(origin(now));

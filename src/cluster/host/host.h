@@ -17,6 +17,7 @@ struct ProcessStart {
   // The starts before it that failed.
   Instant failed_from;
   Duration failed_for{};
+  Duration failed_before_reboot{};
 };
 
 std::unique_ptr<Role> start_host(const NodeContext& context, const ProcessStart& start = {});

@@ -24,6 +24,14 @@ TEST(Lineage, AProcessThatCannotBeginLeavesOneMarkAndStillChainsToItsPredecessor
   EXPECT_EQ(record.previous, (Incarnation::Previous{5, 7}));
 }
 
+TEST(Lineage, AMarkThatIsUpheldDoesNotNameTheIncarnationThatThenBegins) {
+  Lineage lineage(0, kDead);
+  const Incarnation mark = lineage.mark().value();
+  lineage.enrol(1, 20, 2);
+  lineage.uphold_mark();
+  EXPECT_NE(lineage.begin(1, 20, 0).id, mark.mark.value().of);
+}
+
 TEST(Lineage, ItPassesOnOnlyTheLatestStretchOfSegmentsThatCameWhole) {
   Lineage first(0, std::nullopt);
   first.begin(1, 0, 0);

@@ -1,6 +1,7 @@
 #include "cluster/control/supervisor/failed_starts.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -35,11 +36,19 @@ FailedStarts::FailedStarts(Path data_directory) : data_directory_(std::move(data
   std::int64_t length = 0;
   std::int64_t until = 0;
   std::int64_t idle = 0;
-  if (!(words >> idle >> since >> length >> until >> boot) || boot != boot_number()) return;
+  std::int64_t earlier = 0;
+  if (!(words >> idle >> since >> length >> until >> earlier >> boot)) return;
+  const bool has_rebooted = boot != boot_number();
   const bool is_sound = 0 <= since && since <= until && 0 <= length && length <= until - since &&
-                        Instant(Duration(until)) <= BootClock::now();
-  if (!is_sound || length == 0) return;
+                        0 <= earlier && earlier <= Duration::max().count() / 4 - length &&
+                        (has_rebooted || Instant(Duration(until)) <= BootClock::now());
+  if (!is_sound || length + earlier == 0) return;
   idle_since_ = FileTime(FileTime::duration(idle));
+  before_reboot_ = Duration(has_rebooted ? earlier + length : earlier);
+  if (has_rebooted || length == 0) {
+    forget_if_it_has_run();
+    return;
+  }
   since_ = Instant(Duration(since));
   length_ = Duration(length);
   const Duration waited = BootClock::now() - Instant(Duration(until));
@@ -77,7 +86,11 @@ std::vector<std::string> FailedStarts::environment_for_child() const {
 void FailedStarts::leave_word() const {
   std::error_code ignored;
   if (length_ == Duration::zero() || !exists(data_directory_ / kProgressFile, ignored)) return;
-  std::ofstream(data_directory_ / kFile) << text() << '\n';
+  try {
+    write_file(data_directory_ / kFile, text() + '\n');
+  } catch (const MachineFailure& failure) {
+    spdlog::debug("this start leaves no word: {}", failure.what());
+  }
 }
 
 // A disk that goes away, or comes back, does not show that.
@@ -88,14 +101,16 @@ bool FailedStarts::forget_if_it_has_run() {
   if (is_lacking || written_at <= std::exchange(idle_since_, written_at)) return false;
   length_ = untried_for_ = Duration::zero();
   counted_until_.reset();
+  before_reboot_ = {};
   return true;
 }
 
-// The boot comes last, so that a line which is cut short is void.
+// The boot comes last, so that no length is read from a line which is cut short within it.
 std::string FailedStarts::text() const {
-  return fmt::format("{} {} {} {} {}", idle_since_.time_since_epoch().count(),
+  return fmt::format("{} {} {} {} {} {}", idle_since_.time_since_epoch().count(),
                      since_.time_since_epoch().count(), length_.count(),
-                     counted_until_.value_or(Instant()).time_since_epoch().count(), boot_number());
+                     counted_until_.value_or(Instant()).time_since_epoch().count(),
+                     before_reboot_.count(), boot_number());
 }
 
 }  // namespace layercast::inline control

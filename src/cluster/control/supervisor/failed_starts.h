@@ -28,6 +28,8 @@ class FailedStarts {
 
   Instant since() const { return since_; }
   Duration length() const { return length_; }
+  // It also failed for so long in earlier boots of its machine, whose instants mean nothing now.
+  Duration before_reboot() const { return before_reboot_; }
 
   // This process's own, with what a child must know.
   std::vector<std::string> environment_for_child() const;
@@ -43,6 +45,7 @@ class FailedStarts {
 
   const Path data_directory_;
   FileTime idle_since_ = FileTime::min();  // No progress was written after this.
+  Duration before_reboot_{};
   Instant since_;
   Duration length_{};
   // Nothing tried to start it for so long. That was time down, unless this try fails too.

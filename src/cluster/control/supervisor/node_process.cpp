@@ -119,7 +119,7 @@ void run_node(const NodeRequest& request, const FailedStarts& failed_starts) {
                             .metrics = metrics};
   const MetricsPage metrics_page(context);
   const ProcessStart start{started, pauses->take_pause(), failed_starts.since(),
-                           failed_starts.length()};
+                           failed_starts.length(), failed_starts.before_reboot()};
   pauses.reset();
   const std::unique_ptr<Role> role = start_role(context, request, start);
   const StatusService status(context, *role);

@@ -48,6 +48,22 @@ TEST_F(FailedStartsTest, EndOnceTheNodeHasRunAndNotWhenItsDiskComesBack) {
   EXPECT_EQ(starts.length(), 0s);
 }
 
+TEST_F(FailedStartsTest, AddUpOverRebootsUntilTheNodeHasRun) {
+  make_progress(-1min);
+  for (const Duration all : {1s, 2s}) {
+    FailedStarts process(data);
+    process.note_try(Instant(1s));
+    process.note_failure(Instant(2s));
+    process.leave_word();
+    const std::string word = read_file(data / "failed-starts");
+    write_file(data / "failed-starts", word.substr(0, word.rfind(' ')) + " 7\n");
+    EXPECT_EQ(FailedStarts(data).before_reboot(), all);
+    EXPECT_EQ(FailedStarts(data).length(), 0s);
+  }
+  make_progress(0s);
+  EXPECT_EQ(FailedStarts(data).before_reboot(), 0s);
+}
+
 TEST_F(FailedStartsTest, AreLeftForTheNextProcessUntilThen) {
   make_progress(-1min);
   fail_for_a_second();
