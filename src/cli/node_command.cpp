@@ -28,6 +28,7 @@ class NodeCommand : public Command {
     } catch (const BadInput&) {
       throw;  // The directory may be another node's.
     } catch (const std::exception&) {
+      if (!once_) show_failed_supervisor(request_);
       failed_starts.note_failure(BootClock::now());
       failed_starts.leave_word();
       throw;

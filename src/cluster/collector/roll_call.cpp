@@ -1,5 +1,6 @@
 #include "cluster/collector/roll_call.h"
 
+#include <algorithm>
 #include <optional>
 
 #include "core/base/error.h"
@@ -82,6 +83,10 @@ void RollLinks::receive(std::uint32_t collector, std::string_view message) {
   const std::optional<RangeSet> heard = parse(message);
   if (!heard || !called_) return links_.at(collector)->drop();
   called_(collector, *heard, std::exchange(follows_.at(collector), true));
+}
+
+std::size_t RollLinks::collectors_reached() const {
+  return std::ranges::count_if(links_, [](const auto& link) { return link->is_open(); });
 }
 
 void RollLinks::name(const RangeSet& numbers) {

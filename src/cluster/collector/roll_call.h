@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -46,6 +47,8 @@ class RollLinks {
 
   // Puts them on the next roll. For a host that has no batch to name them in.
   void name(const RangeSet& numbers);
+
+  std::size_t collectors_reached() const;
 
  private:
   void receive(std::uint32_t collector, std::string_view message);

@@ -18,6 +18,8 @@ class HostWard {
   // own fault, each collector is told until it has stored that.
   void note_death();
   bool is_telling() const;
+  // Of one of any two collectors, so that nothing proves the host gone.
+  bool is_on_the_roll() const { return presence_.collectors_reached() + 1 >= kCollectors; }
 
  private:
   Network& network_;

@@ -23,6 +23,8 @@ namespace layercast::inline control {
 namespace {
 
 constexpr const char* kService = "faults";
+// A start that fails tries for so long to reach the collectors.
+constexpr Duration kTimeToShow = std::chrono::seconds(1);
 
 static_assert(static_cast<int>(FaultKind::kKill) == wire::FaultOrder::KILL &&
               static_cast<int>(FaultKind::kRestart) == wire::FaultOrder::RESTART &&
@@ -38,19 +40,41 @@ bool is_supervised() {
   return std::filesystem::equivalent(fmt::format("/proc/{}/exe", getppid()), kThisImage, ignored);
 }
 
-void accompany_host(const NodeRequest& request, const AwaitParting& await_parting) {
-  const ClusterDirectory cluster = ClusterDirectory::open(request.cluster);
+bool is_host(const NodeRequest& request) {
+  return request.name.starts_with(name_of(RoleKind::kHost));
+}
+
+// A ward outside a supervisor.
+struct LoneWard {
+  explicit LoneWard(const NodeRequest& request)
+      : cluster(ClusterDirectory::open(request.cluster)),
+        network(loop, cluster.keys_of(request.name)),
+        follower(loop, network, cluster.layout(), nullptr),
+        ward(network, cluster.layout(), request.data_directory) {}
+
+  void get_on_the_roll() {
+    const Duration left = made_at + kTimeToShow - BootClock::now();
+    if (left > Duration::zero()) loop.run_until([this] { return ward.is_on_the_roll(); }, left);
+  }
+
+  Instant made_at = BootClock::now();
+  ClusterDirectory cluster;
   Loop loop;
-  Network network(loop, cluster.keys_of(request.name));
-  const RegistryFollower follower(loop, network, cluster.layout(), nullptr);
-  HostWard ward(network, cluster.layout(), request.data_directory);
+  Network network;
+  RegistryFollower follower;
+  HostWard ward;
+};
+
+void accompany_host(const NodeRequest& request, const AwaitParting& await_parting) {
+  LoneWard lone(request);
   const std::future<void> parting = std::async(std::launch::async, [&] {
     await_parting();
-    loop.post([&] { loop.stop(); });
+    lone.loop.post([&] { lone.loop.stop(); });
   });
-  loop.run();
-  ward.note_death();
-  finish_telling(loop, ward);
+  lone.loop.run();
+  lone.ward.note_death();
+  lone.get_on_the_roll();
+  finish_telling(lone.loop, lone.ward);
 }
 
 }  // namespace
@@ -116,8 +140,16 @@ ExitStatus supervise_node(NodeRequest request) {
 }
 
 Descriptor accompany_if_needed(const NodeRequest& request) {
-  if (!request.name.starts_with(name_of(RoleKind::kHost)) || is_supervised()) return Descriptor();
+  if (!is_host(request) || is_supervised()) return Descriptor();
   return start_companion(std::bind_front(accompany_host, request));
+}
+
+void show_failed_supervisor(const NodeRequest& request) {
+  try {
+    if (is_host(request)) LoneWard(request).get_on_the_roll();
+  } catch (const std::exception& error) {
+    spdlog::debug("the collectors were not told of this start: {}", error.what());
+  }
 }
 
 SupervisorLinks::SupervisorLinks(Network& network, const Layout& layout) {

@@ -24,6 +24,10 @@ ExitStatus supervise_node(NodeRequest request);
 // after the result is closed. Call it before any thread is made.
 [[nodiscard]] Descriptor accompany_if_needed(const NodeRequest& request);
 
+// Puts a host whose supervisor could not start on the roll, or it would pass for a machine that was
+// taken away. It takes up to a second, and throws nothing.
+void show_failed_supervisor(const NodeRequest& request);
+
 // One of the scenario's faults, as it is ordered.
 struct Strike {
   std::uint32_t index = 0;
