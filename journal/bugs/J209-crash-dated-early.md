@@ -35,4 +35,4 @@ One more thread in each tower and host. A parent syncs once for each child and s
 It hides no miss by preference: a death in it makes the segment `down` whether or not the phones had decoded it. And it leaves what a death just before the turn's end does,
 which must be `down`. To doubt it would put a segment in doubt at every kill, since some phone of a crowd misses in nearly each.
 
-A cut together with a rewound disk widens it: see [V9](V9-rewound-to-the-start-of-a-cut.md).
+A cut together with a rewound disk widens it: see [V9](V9-rewound-to-the-start-of-a-cut.md) and [V14](V14-volume-rolled-back-to-a-cut.md).

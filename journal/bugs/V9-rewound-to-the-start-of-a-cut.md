@@ -1,6 +1,6 @@
 # V9: A host whose disk is rewound to the start of its cut is `down` in what it played meanwhile
 
-Status: open
+Status: fixed
 Found by: a model's reading of the fix of [J209](J209-crash-dated-early.md), and then on processes.
 
 ## How it showed
@@ -12,13 +12,22 @@ That segment was `down`, which can give a false `kept`. An older copy gives itse
 
 Only that disk knew that the host ran after the cut began.
 
-## Why it is open
+## Fix
 
-For a snapshot that is rolled back, no fix is possible. Had the host lost power as the cut began, every node would have got the same packets, and the disk would have the same bytes.
-That gap must be `down`, and any rule gives both one verdict. What is hidden is bounded by the blocks that the host held, since it is absent from the others anyway.
+This page first said that no fix is possible, since a loss of power leaves the same bytes. But it does not leave the same file. A copy has another time of birth,
+which the file now records, or a time of modification that was set afterwards. The successor's record says that it comes from a copy.
 
-A plain copy, as in the case, shows in its files' times. Towers use that since KA37, and it is still to be tried for hosts.
+The gap is then in doubt for as far as the host can have held slots, and `down` from there. A goodbye, or a record from the true disk, ends the doubt.
+
+Towers name no predecessor on a copy. For a host, that would leave the whole gap unreported, and forget a crash.
+
+## Cost
+
+A host that was killed, and returns on a copy, has five segments of 1 s in doubt. A change of the file's owner or mode while the host is dead looks the same.
+A volume that is rolled back leaves no sign: [V14](V14-volume-rolled-back-to-a-cut.md).
 
 ## Test
 
-`tests/cases`, case V9.
+`tests/cases`, case V9. `GapsTest.ACopyOfTheDiskLeavesTheBlocksThatTheHostHeldInDoubtUnlessItSaidGoodbye`, `ProgressRecord.KnowsACopyOfItselfEvenAfterWritingToIt`.
+
+TO RUN: those, cases J33, O61, J301 and M401, `tests/cases/reports`, `test_backup.py`, and the schedules with a rewind.

@@ -26,8 +26,12 @@ Incarnation Lineage::record(RunId run, IncarnationId id, std::uint32_t first_seg
 }
 
 Incarnation::Previous Lineage::as_previous() const {
-  return {progress_->incarnation.id, progress_->next_segment,
-          predecessor_ ? predecessor_->death : Death::kKilled, progress_->fed, progress_->unsealed};
+  return {.id = progress_->incarnation.id,
+          .next_segment = progress_->next_segment,
+          .death = predecessor_ ? predecessor_->death : Death::kKilled,
+          .fed = progress_->fed,
+          .unsealed = progress_->unsealed,
+          .is_from_a_copy = predecessor_ && predecessor_->is_from_a_copy};
 }
 
 std::optional<Incarnation> Lineage::enrol(RunId run, std::uint32_t segments, std::uint32_t leeway,

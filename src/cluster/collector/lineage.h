@@ -35,6 +35,8 @@ struct Predecessor {
   // An earlier release wrote it, and its run gets no record of this one's format. Or it is a
   // tower's, and may come from a backup.
   bool is_outdated = false;
+  // See Incarnation::Previous.
+  bool is_from_a_copy = false;
 };
 
 class Lineage {

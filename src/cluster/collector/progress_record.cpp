@@ -31,6 +31,10 @@ struct Head {
 };
 
 struct Tail {
+  // Of the file that it was written to. 0 if that is not known.
+  std::int64_t birth = 0;
+  // An incarnation whose successor found this to be a copy. A write wipes out the signs of that.
+  IncarnationId copied = 0;
   // The incarnation, if memory was short at the last write.
   IncarnationId short_of_memory = 0;
   Range unsealed;
@@ -139,8 +143,17 @@ void overwrite(const Path& file, const std::string& bytes, const std::string& dr
   if (!put(bytes, 0)) unlink(file.c_str());
 }
 
-// A write sets both times. An archiver gives the file its old time of modification afterwards.
-bool may_be_restored(const Path& file) {
+// In nanoseconds. 0 if there is no file, or its file system does not say.
+std::int64_t birth_of(const Path& file) {
+  struct statx status {};
+  if (statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME, &status) != 0) return 0;
+  if ((status.stx_mask & STATX_BTIME) == 0) return 0;
+  return status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec;
+}
+
+// A copy is a new file, or else is given its old time of modification. A write sets both times.
+bool may_be_restored(const Path& file, const Tail& tail) {
+  if (tail.birth != 0 && tail.birth != birth_of(file)) return true;
   struct stat status {};
   return stat(file.c_str(), &status) == 0 && (status.st_ctim.tv_sec != status.st_mtim.tv_sec ||
                                               status.st_ctim.tv_nsec != status.st_mtim.tv_nsec);
@@ -164,13 +177,15 @@ std::optional<Predecessor> read_progress(const Path& file, const Path& memory_co
     const Tail tail = tail_of(bytes);
     const Report record{{head.run, head.host, head.incarnation, kIncarnationRecord},
                         unwrap({head.key(), bytes.substr(sizeof head, head.length)})};
+    const bool is_a_copy = tail.copied == head.incarnation || may_be_restored(file, tail);
     return Predecessor{
         {std::get<Incarnation>(unseal(record)), head.next_segment,
          if_sound(tail.fed, tail.fed_checksum), if_sound(tail.unsealed, tail.unsealed_checksum),
          drafts_in(std::string_view(bytes).substr(kSectorBytes))},
         death_of(head.incarnation, tail, now),
         format_of(record) < kOldestFormatOfTodaysRule ||
-            (head.host >= kFirstTowerWriter && may_be_restored(file))};
+            (head.host >= kFirstTowerWriter && is_a_copy),
+        is_a_copy};
   } catch (const BadInput&) {
     return std::nullopt;
   }
@@ -231,6 +246,8 @@ void ProgressRecord::flush() {
     if (progress && is_short) tail.short_of_memory = progress->incarnation.id;
     if (key) tail.acknowledged = {key->run, key->incarnation, key->host, key->segment};
     if (found_ && found_->death == Death::kInDoubt) tail.doubted = found_->progress.incarnation.id;
+    if (found_ && found_->is_from_a_copy) tail.copied = found_->progress.incarnation.id;
+    tail.birth = birth_of(file_);
     overwrite(file_, bytes_of(progress, tail),
               bytes_of(progress ? progress->drafts : std::span<const Report>()));
   };

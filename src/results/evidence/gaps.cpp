@@ -4,6 +4,7 @@
 #include <set>
 
 #include "results/format/envelope.h"
+#include "results/format/lead.h"
 
 namespace layercast::inline results {
 namespace {
@@ -14,11 +15,11 @@ using namespace std::chrono_literals;
 // hangs.
 constexpr Duration kTurnToTrace = 750ms;
 
-// The first segment that began only after a host had died, if it had got no further than `next`.
-std::uint32_t first_after_death(const Scenario& scenario, std::uint32_t next) {
+// The first segment that began `later` than a host's death, if it had got no further than `next`.
+std::uint32_t first_after_death(const Scenario& scenario, std::uint32_t next, Duration later = {}) {
   const SegmentTimes times = scenario.times();
   const Duration turn_ends = std::min(times.deadline(next), times.block_end(next + 1));
-  return (turn_ends + kTurnToTrace) / times.frame_length() + 1;
+  return (turn_ends + kTurnToTrace + later) / times.frame_length() + 1;
 }
 
 // All that is known of one host's or tower's incarnations.
@@ -90,6 +91,17 @@ struct History {
     return unfed.shared_with(RangeSet(gap));
   }
 
+  // A host that is cut off looks dead to the others, and plays on from the slots that it holds. A
+  // copy of its files from before then knows nothing of that.
+  bool may_have_played_on(const Incarnation::Previous& previous) const {
+    const auto is_its_goodbye = [&](const Incarnation& one) {
+      const std::optional<Incarnation::Previous>& end = one.mark->end;
+      return end && end->id == previous.id && end->death == Death::kKilled &&
+             end->next_segment <= previous.next_segment;
+    };
+    return previous.is_from_a_copy && std::ranges::none_of(marks, is_its_goodbye);
+  }
+
   RangeSet unsealed() const {
     RangeSet segments;
     for (const auto& [id, record] : records) {
@@ -142,18 +154,25 @@ std::map<std::uint32_t, History> histories_in(const Holdings& holdings,
   return histories;
 }
 
-Gaps gaps_in(const History& history, const Scenario& scenario) {
+Gaps gaps_in(const History& history, const RunSettings& settings) {
+  const Scenario& scenario = settings.scenario;
   RangeSet lacking({0, scenario.segments});
   for (const auto& [id, held] : history.batches) lacking = lacking.without(held);
 
   std::map<Death, RangeSet> after;
   RangeSet unfed;
+  RangeSet unplayed;
   for (const auto& [id, record] : history.records) {
     if (!record.previous || !history.records.contains(record.previous->id)) continue;
     const Range gap = history.gap_before(record);
     if (gap.empty() || !history.bears_out(record, gap)) continue;
     after[record.previous->death].add(gap);
     unfed.add(history.unfed_in(record, gap, scenario));
+    RangeSet proven(gap);
+    if (history.may_have_played_on(*record.previous)) {
+      proven.remove({0, first_after_death(scenario, gap.begin, kLead + settings.head_start())});
+    }
+    unplayed.add(proven.without(history.unwatched));
   }
   Gaps gaps{.unreported = lacking};
   for (const auto& [death, set] :
@@ -163,8 +182,8 @@ Gaps gaps_in(const History& history, const Scenario& scenario) {
     gaps.unreported = gaps.unreported.without(*set);
   }
   gaps.unfed = gaps.down.shared_with(unfed);
-  gaps.unwatched = gaps.down.without(unfed).shared_with(history.unwatched);
-  gaps.down = gaps.down.without(unfed).without(history.unwatched);
+  gaps.unwatched = gaps.down.without(unfed).without(unplayed);
+  gaps.down = gaps.down.without(unfed).shared_with(unplayed);
   gaps.unsealed = gaps.unreported.shared_with(history.unsealed());
   gaps.unreported = gaps.unreported.without(gaps.unsealed);
   return gaps;
@@ -216,7 +235,7 @@ std::vector<Gaps> find_gaps(const RunSettings& settings, const Holdings& holding
     histories[host].unwatched.add(forgotten);
     // A host with no phones has nothing to report.
     const bool seated = settings.assignment().seats(host) > 0;
-    gaps.push_back(seated ? gaps_in(histories[host], settings.scenario) : Gaps());
+    gaps.push_back(seated ? gaps_in(histories[host], settings) : Gaps());
   }
   return gaps;
 }
@@ -227,7 +246,7 @@ RangeSet segments_accounted_for(const RunSettings& settings, const Holdings& hol
   RangeSet accounted({0, settings.scenario.segments});
   for (std::uint32_t tower = 0; tower < kTowerWriters; ++tower) {
     const History& history = histories[kFirstTowerWriter + tower];
-    accounted = accounted.without(gaps_in(history, settings.scenario).unreported);
+    accounted = accounted.without(gaps_in(history, settings).unreported);
     for (const auto& [id, record] : history.records) {
       accounted = accounted.without(history.term_of(record).without(history.batches_of(id)));
     }

@@ -35,7 +35,7 @@ struct Gaps {
   // ...or was killed, but the feed had failed the host and may have lost them anyway...
   RangeSet unfed;
   // ...or may have sealed them, if its disk was rewound or hung. A parent that would know is gone,
-  // or the collectors have lost their reports.
+  // the collectors have lost their reports, or the host came back on a copy of its files.
   RangeSet unwatched;
   // Played, with a phone that had missed or was not done, and cut short before the seal.
   RangeSet unsealed;

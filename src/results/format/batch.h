@@ -78,6 +78,8 @@ struct Incarnation {
     Range fed;
     // It owed these, and ended before it had sealed them. So only a draft can come.
     Range unsealed;
+    // All this comes from a copy of its files, which it may have outlived.
+    bool is_from_a_copy = false;
 
     bool operator==(const Previous&) const = default;
   };

@@ -139,6 +139,7 @@ void pack(const Incarnation::Previous& previous, wire::SealedIncarnation::Previo
   sealed.set_fed_end(previous.fed.end);
   sealed.set_unsealed_begin(previous.unsealed.begin);
   sealed.set_unsealed_end(previous.unsealed.end);
+  sealed.set_is_from_a_copy(previous.is_from_a_copy);
 }
 
 Incarnation::Previous unpack(const wire::SealedIncarnation::Previous& sealed) {
@@ -146,7 +147,8 @@ Incarnation::Previous unpack(const wire::SealedIncarnation::Previous& sealed) {
           sealed.next_segment(),
           up_to(Death::kInDoubt, sealed.death()),
           {sealed.fed_begin(), sealed.fed_end()},
-          {sealed.unsealed_begin(), sealed.unsealed_end()}};
+          {sealed.unsealed_begin(), sealed.unsealed_end()},
+          sealed.is_from_a_copy()};
 }
 
 std::string unpack_node_name(const std::string& name) {

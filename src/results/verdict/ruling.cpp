@@ -140,7 +140,8 @@ std::string_view lacking_witness(Doubt doubt) {
       return "the host was killed or started while its feed had failed";
     case Doubt::kNoParent:
       return "the host's batches were reaching no collector, and a parent that knew how far it got "
-             "died, or else the collectors in reach have lost reports";
+             "died, or else the collectors in reach have lost reports, or the host came back on a "
+             "copy of its directory";
     case Doubt::kNoCollector:
       return "no collector is known to have been there to hear from the host";
     case Doubt::kNoTower:

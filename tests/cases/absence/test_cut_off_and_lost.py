@@ -30,9 +30,7 @@ def test_a_host_that_is_cut_off_and_then_lost_is_not_gone_from_what_it_played():
     conclude(first["verdict"] != "kept", f"{summary(first)}, and then {summary(truth)}")
 
 
-@fault_case("V9")
-def test_nor_down_if_its_disk_is_then_rewound_to_the_start_of_the_cut():
-    """With --control, it keeps its disk."""
+def rewind_to_the_start_of_a_cut(in_place):
     text = "spread_ms = 0\npromise = 0.75\n" + FORTY_PHONES.read_text() + BLACKOUT
     cluster = small_cluster(2, write("scenario.toml", text), supervised=False).start().serving()
     run = cluster.run("run", "--segments=8", "--wait=8").on_air()
@@ -41,7 +39,22 @@ def test_nor_down_if_its_disk_is_then_rewound_to_the_start_of_the_cut():
     snapshot = shutil.copytree(cluster.data("host-2"), cluster.data("snapshot"))
     run.at(5.5)
     cluster.kill("host-2")
+    if in_place and not CONTROL:
+        then = (snapshot / "progress").read_bytes()
+        (cluster.data("host-2") / "progress").replace(snapshot / "progress").write_bytes(then)
     cluster.start("host-2", data=cluster.data("host-2") if CONTROL else snapshot)
     run.result()
     down = sorted({row.segment for row in rows(run.out) if row.absent == "down"})
     conclude(2 not in down, f"down in segments {down}")
+
+
+@fault_case("V9")
+def test_nor_down_if_its_disk_is_then_rewound_to_the_start_of_the_cut():
+    """With --control, it keeps its disk."""
+    rewind_to_the_start_of_a_cut(in_place=False)
+
+
+@fault_case("V14")
+def test_nor_if_that_leaves_no_sign_on_its_files():
+    """As when a whole volume is rolled back. With --control, it keeps its disk."""
+    rewind_to_the_start_of_a_cut(in_place=True)

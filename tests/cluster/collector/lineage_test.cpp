@@ -173,5 +173,30 @@ TEST(ProgressRecord, ASuccessorKeepsTheDoubtOfMemoryBeyondTheKernelsCount) {
   EXPECT_TRUE(loop.run_until(is_in_doubt, kPatience));
 }
 
+TEST(ProgressRecord, KnowsACopyOfItselfEvenAfterWritingToIt) {
+  const TemporaryDirectory folder;
+  const Path file = folder / "progress";
+  const Path backup = folder / "backup";
+  Loop loop;
+  const Subscription look_again = loop.every(std::chrono::milliseconds(10), [] {});
+  ProgressRecord first(loop, file);
+  first.write(kDead.progress);
+  ASSERT_TRUE(loop.run_until([&] { return read_progress(file).has_value(); }, kPatience));
+  EXPECT_FALSE(read_progress(file)->is_from_a_copy);
+
+  std::filesystem::copy_file(file, backup);
+  last_write_time(backup, last_write_time(file) - std::chrono::seconds(1));
+  ProgressRecord second(loop, backup);
+  EXPECT_TRUE(Lineage(0, second.found()).begin(1, 9, 0).previous->is_from_a_copy);
+  IncarnationProgress later = kDead.progress;
+  ++later.next_segment;
+  second.write(later);
+  const auto still_knows = [&] {
+    const std::optional<Predecessor> found = read_progress(backup);
+    return found && found->progress == later && found->is_from_a_copy;
+  };
+  EXPECT_TRUE(loop.run_until(still_knows, kPatience));
+}
+
 }  // namespace
 }  // namespace layercast
