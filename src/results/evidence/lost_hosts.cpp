@@ -172,13 +172,20 @@ class Inquest {
   // Otherwise the links that followed a goodbye may be those of a process that left no record.
   bool stayed_away(std::uint32_t host, std::uint32_t next, const Silence& silence,
                    bool is_unheard) {
-    if (next >= silence.segments.end) return silence.is_final || is_unheard;
-    const Sightings& seen = seen_in(next);
-    // No host may be there to say on which side of a partition the collectors are.
-    const bool has_roll =
-        seen.has_roll() || (format_ > kFormatOf06 && seen.near_the_block == 0 &&
-                            std::popcount(seen.roll.collectors) >= kCollectorsForProof);
-    return silence.explained.contains(next) || (has_roll && !is_seen(host, silence.death, seen));
+    for (; next < silence.segments.end; ++next) {
+      const Sightings& seen = seen_in(next);
+      if (silence.explained.contains(next)) return true;
+      if (is_seen(host, silence.death, seen)) return false;
+      if (seen.has_roll()) return true;
+      if (format_ <= kFormatOf06) return false;
+      // No host may be there to say on which side of a partition the collectors are.
+      if (seen.near_the_block == 0 && std::popcount(seen.roll.collectors) >= kCollectorsForProof) {
+        return true;
+      }
+      // A later roll will do, if nobody can have fed it until then.
+      if (!seen.reached_a_host || !have_all_feeders_spoken(next, seen)) return false;
+    }
+    return silence.is_final || is_unheard;
   }
 
   void note_end(const Incarnation::Previous& end, std::span<const Incarnation> own,
@@ -242,6 +249,10 @@ class Inquest {
     if (!seen.has_roll()) return false;
     if (std::popcount(seen.roll.collectors) < kCollectorsForProof) return false;
     if (is_seen(host, Death::kKilled, seen)) return false;
+    return have_all_feeders_spoken(segment, seen);
+  }
+
+  bool have_all_feeders_spoken(std::uint32_t segment, const Sightings& seen) const {
     return have_all_relays_spoken(seen) && !may_a_silent_tower_hold(segment, seen);
   }
 

@@ -27,13 +27,14 @@ class SilentHost : public testing::Test {
     holdings[{kFirstTowerWriter, 1}].add({0, kSegments});
     std::vector<Gaps> gaps(settings.hosts);
     gaps[0].unreported.add({2, kSegments});
-    const LostHosts lost(settings, holdings, records, gaps,
-                         [this](std::uint32_t /*segment*/) { return seen; });
-    const std::optional<WhileDown> ruled = lost.rule(0, segment, seen, {});
+    const auto seen_in = [this](std::uint32_t at) { return at < first.size() ? first[at] : seen; };
+    const LostHosts lost(settings, holdings, records, gaps, seen_in);
+    const std::optional<WhileDown> ruled = lost.rule(0, segment, seen_in(segment), {});
     return ruled && ruled->outcome.absent == Absence::kGone;
   }
 
   std::uint32_t hosts = 3;
+  std::vector<Sightings> first;  // By segment. All later ones have the next.
   Sightings seen;
   std::vector<Incarnation> records{Incarnation{.id = 1}};
 };
@@ -55,6 +56,21 @@ TEST_F(SilentHost, IsGoneFromItsGoodbyeOnceEveryOtherProcessHasEnded) {
   EXPECT_FALSE(is_gone_in(3));
   records.push_back({.id = 5, .mark = Incarnation::Mark{.end = Incarnation::Previous{4, 1}}});
   EXPECT_TRUE(is_gone_in(3));
+}
+
+TEST_F(SilentHost, IsGoneFromItsGoodbyeIfNobodyFedItUntilTheCollectorsWereBack) {
+  records.push_back({.id = 2, .mark = Incarnation::Mark{.end = Incarnation::Previous{1, 2}}});
+  Sightings linked = seen;
+  linked.fed.add(Range::only(0));
+  Sightings no_roll = seen;
+  no_roll.roll = {};
+  no_roll.near_the_block = 0;
+  first.resize(5, linked);
+  first.resize(12, no_roll);
+  EXPECT_TRUE(is_gone_in(3));
+  EXPECT_FALSE(is_gone_in(10));
+  first.back().fed = linked.fed;
+  EXPECT_FALSE(is_gone_in(3));
 }
 
 TEST_F(SilentHost, IsNotGoneFromWhatAParentSawItSealAfterItsGoodbye) {
