@@ -5,9 +5,18 @@
 
 namespace layercast::inline collector {
 
-Lineage::Lineage(std::uint32_t writer, std::optional<Predecessor> predecessor)
-    : writer_(writer), predecessor_(predecessor) {
-  if (predecessor) progress_ = predecessor->progress;
+Lineage::Lineage(std::uint32_t writer, std::optional<Predecessor> predecessor,
+                 std::optional<Predecessor> aside)
+    : writer_(writer), predecessor_(std::move(predecessor)) {
+  if (aside) {
+    aside->had_stray_successor = true;
+    if (predecessor_ && predecessor_->progress.incarnation.id != aside->progress.incarnation.id) {
+      set_aside_ = std::make_shared<const Lineage>(writer, std::move(aside));
+    } else {
+      predecessor_ = std::move(aside);
+    }
+  }
+  if (predecessor_) progress_ = predecessor_->progress;
 }
 
 std::optional<Incarnation> Lineage::unfinished() const {
@@ -31,7 +40,8 @@ Incarnation::Previous Lineage::as_previous() const {
           .death = predecessor_ ? predecessor_->death : Death::kKilled,
           .fed = progress_->fed,
           .unsealed = progress_->unsealed,
-          .is_from_a_copy = predecessor_ && predecessor_->is_from_a_copy};
+          .is_from_a_copy = predecessor_ && predecessor_->is_from_a_copy,
+          .had_stray_successor = predecessor_ && predecessor_->had_stray_successor};
 }
 
 std::optional<Incarnation> Lineage::enrol(RunId run, std::uint32_t segments, std::uint32_t leeway,
@@ -45,6 +55,7 @@ std::optional<Incarnation> Lineage::enrol(RunId run, std::uint32_t segments, std
     *this = Lineage(writer_, std::nullopt);
     set_aside_ = std::move(aside);
   }
+  has_enrolled_ = true;
   serial_ = serial;
   run_segments_ = segments;
   leeway_ = leeway;

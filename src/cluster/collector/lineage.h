@@ -35,13 +35,16 @@ struct Predecessor {
   // An earlier release wrote it, and its run gets no record of this one's format. Or it is a
   // tower's, and may come from a backup.
   bool is_outdated = false;
-  // See Incarnation::Previous.
+  // See Incarnation::Previous for these two.
   bool is_from_a_copy = false;
+  bool had_stray_successor = false;
 };
 
 class Lineage {
  public:
-  Lineage(std::uint32_t writer, std::optional<Predecessor> predecessor);
+  // `aside` is what the predecessor had set aside, if it ended while it was astray.
+  Lineage(std::uint32_t writer, std::optional<Predecessor> predecessor,
+          std::optional<Predecessor> aside = std::nullopt);
 
   // The predecessor's, until this process has a run.
   const std::optional<IncarnationProgress>& progress() const { return progress_; }
@@ -59,7 +62,7 @@ class Lineage {
   // The enrolment becomes a predecessor's, so the next run closes it.
   void retire() { predecessor_ = Predecessor{*progress_}; }
   // The run is older than one that the predecessor left unfinished.
-  bool is_astray() const { return set_aside_ != nullptr; }
+  bool is_astray() const { return has_enrolled_ && set_aside_ != nullptr; }
   // The predecessor's run is over. Once, and not after a mark, whose gap no closing can prove.
   std::optional<Incarnation> close();
   // The run that it is enrolled in was on air before this process started. So the predecessor's was
@@ -100,6 +103,7 @@ class Lineage {
   std::uint32_t run_segments_ = 0;
   std::uint32_t leeway_ = 0;
   std::uint64_t serial_ = 0;
+  bool has_enrolled_ = false;
   bool begun_ = false;
   bool marked_ = false;
   bool closed_ = false;

@@ -221,6 +221,19 @@ void ProgressRecord::write(const std::optional<IncarnationProgress>& progress) {
   flush();
 }
 
+void ProgressRecord::set_aside() {
+  if (std::exchange(has_aside_, true)) return;
+  const auto keep = [this] {
+    std::error_code ignored;
+    copy_file(file_, aside_, std::filesystem::copy_options::overwrite_existing, ignored);
+  };
+  writer_.submit(keep, [this] { syncer_.submit([this] { sync_with_its_name(aside_); }); });
+}
+
+void ProgressRecord::drop_aside() {
+  if (std::exchange(has_aside_, false)) writer_.submit([this] { unlink(aside_.c_str()); });
+}
+
 void ProgressRecord::note_acknowledged(const std::optional<ReportKey>& key) {
   if (std::exchange(acknowledged_, key) != key) flush();
 }

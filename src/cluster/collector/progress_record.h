@@ -29,6 +29,12 @@ class ProgressRecord {
   ProgressRecord(Loop& loop, Path file, Path memory_counts = kMemoryCounts);
 
   const std::optional<Predecessor>& found() const { return found_; }
+  // What an earlier process had set aside, and not dropped.
+  const std::optional<Predecessor>& found_aside() const { return found_aside_; }
+
+  // Keeps a copy of the file as it now is, unless there is one or the disk refuses it.
+  void set_aside();
+  void drop_aside();
 
   // It does not wait for the disk. A file that cannot be written is removed, since it would
   // mislead.
@@ -51,6 +57,9 @@ class ProgressRecord {
   const Path file_;
   const Path memory_counts_;
   const std::optional<Predecessor> found_;
+  const Path aside_ = file_.string() + "-set-aside";
+  const std::optional<Predecessor> found_aside_ = read_progress(aside_, memory_counts_);
+  bool has_aside_ = found_aside_.has_value();
   std::optional<IncarnationProgress> latest_;
   std::optional<ReportKey> acknowledged_;
   std::atomic<IncarnationId> latest_id_ = 0;

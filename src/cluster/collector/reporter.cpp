@@ -52,7 +52,7 @@ Reporter::Reporter(const NodeContext& context)
       unacknowledged_(context.metrics.gauge("host_reports_unacknowledged",
                                             "Reports that two collectors do not hold yet")),
       progress_(context.loop, context.data_directory / kProgressFile),
-      lineage_(writer_, progress_.found()),
+      lineage_(writer_, progress_.found(), progress_.found_aside()),
       spool_(context.loop, context.data_directory / kSpoolFile, [this] { note_spool_opened(); }),
       retries_(context.loop.every(kSaveRetry, [this] {
         note_machines();
@@ -73,6 +73,11 @@ void Reporter::note_machines() {
 void Reporter::enrol(RunId run, std::uint32_t segments, std::uint32_t leeway,
                      std::uint64_t serial) {
   submit(lineage_.enrol(run, segments, leeway, serial));
+  if (lineage_.is_astray()) {
+    progress_.set_aside();
+  } else if (!lineage_.unfinished()) {
+    progress_.drop_aside();
+  }
   progress_.write(lineage_.is_merely_enrolled() ? std::nullopt : lineage_.progress());
 }
 
@@ -106,6 +111,7 @@ void Reporter::begin(RunId run, std::uint32_t first_segment, std::uint32_t seale
   overdue_at_ = Instant::min();
   // Its record may have got no further than the progress file.
   if (incarnation.previous) submit(last->incarnation);
+  if (!lineage_.is_astray()) progress_.drop_aside();
   progress_.write(*lineage_.progress());
   submit(incarnation);
 }

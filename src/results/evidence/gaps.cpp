@@ -87,7 +87,9 @@ struct History {
   RangeSet unfed_in(const Incarnation& record, Range gap, const Scenario& scenario) const {
     RangeSet unfed = feed_failures_of(record.previous->id, marks);
     unfed.remove({first_after_death(scenario, gap.begin), kIncarnationRecord});
-    unfed.add(feed_failures_of(record.id, marks).without(RangeSet(record.previous->fed)));
+    const RangeSet of_successors =
+        record.previous->had_stray_successor ? RangeSet(gap) : feed_failures_of(record.id, marks);
+    unfed.add(of_successors.without(RangeSet(record.previous->fed)));
     return unfed.shared_with(RangeSet(gap));
   }
 

@@ -80,6 +80,8 @@ struct Incarnation {
     Range unsealed;
     // All this comes from a copy of its files, which it may have outlived.
     bool is_from_a_copy = false;
+    // A later process followed an older run, for nobody knows how long, and ended.
+    bool had_stray_successor = false;
 
     bool operator==(const Previous&) const = default;
   };

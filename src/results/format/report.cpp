@@ -140,6 +140,7 @@ void pack(const Incarnation::Previous& previous, wire::SealedIncarnation::Previo
   sealed.set_unsealed_begin(previous.unsealed.begin);
   sealed.set_unsealed_end(previous.unsealed.end);
   sealed.set_is_from_a_copy(previous.is_from_a_copy);
+  sealed.set_had_stray_successor(previous.had_stray_successor);
 }
 
 Incarnation::Previous unpack(const wire::SealedIncarnation::Previous& sealed) {
@@ -148,7 +149,8 @@ Incarnation::Previous unpack(const wire::SealedIncarnation::Previous& sealed) {
           up_to(Death::kInDoubt, sealed.death()),
           {sealed.fed_begin(), sealed.fed_end()},
           {sealed.unsealed_begin(), sealed.unsealed_end()},
-          sealed.is_from_a_copy()};
+          sealed.is_from_a_copy(),
+          sealed.had_stray_successor()};
 }
 
 std::string unpack_node_name(const std::string& name) {

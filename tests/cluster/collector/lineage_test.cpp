@@ -89,6 +89,23 @@ TEST(Lineage, AnEarlierRunNeitherClosesAnUnfinishedOneNorBreaksItsChain) {
   EXPECT_EQ(unmarked.enrol(3, 50, 2, 41), std::nullopt) << "it was not down meanwhile";
 }
 
+TEST(Lineage, NorDoesADeathInThatEarlierRun) {
+  Predecessor dead = kDead;
+  dead.progress.incarnation.serial = 40;
+  const Predecessor stray{{{.run = 2, .id = 6, .run_segments = 50, .serial = 39}, 30}};
+  for (const auto& found : std::vector<std::optional<Predecessor>>{std::nullopt, dead, stray}) {
+    for (const bool strays_too : {false, true}) {
+      Lineage lineage(0, found, dead);
+      EXPECT_FALSE(lineage.is_astray());
+      if (strays_too) lineage.enrol(2, 50, 2, 39);
+      EXPECT_EQ(lineage.is_astray(), strays_too);
+      lineage.enrol(1, 20, 2, 40);
+      EXPECT_EQ(lineage.begin(1, 9, 0).previous,
+                (Incarnation::Previous{.id = 5, .next_segment = 6, .had_stray_successor = true}));
+    }
+  }
+}
+
 TEST(Lineage, AHostThatDiesBeforeAirTimeCanBeNamed) {
   Lineage first(0, std::nullopt);
   first.enrol(1, 20, 2);

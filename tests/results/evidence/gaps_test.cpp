@@ -63,6 +63,13 @@ TEST_F(GapsTest, ACopyOfTheDiskLeavesTheBlocksThatTheHostHeldInDoubtUnlessItSaid
   EXPECT_EQ(gaps().down, RangeSet({5, 18}));
 }
 
+TEST_F(GapsTest, AProcessThatFollowedAnOlderRunMeanwhileWasFailedByItsFeed) {
+  ran(1, {0, 5});
+  ran(2, {9, 20}, {{.id = 1, .next_segment = 5, .fed = {0, 6}, .had_stray_successor = true}});
+  EXPECT_EQ(gaps().down, RangeSet({5, 6}));
+  EXPECT_EQ(gaps().unfed, RangeSet({6, 9}));
+}
+
 TEST_F(GapsTest, AnEmptyDiskExplainsNothing) {
   ran(1, {0, 5});
   ran(2, {8, 20});
