@@ -494,3 +494,19 @@ def test_a_back_end_of_two_machines_may_lose_one():
     conclude(
         verdict["verdict"] == "kept" and not harm(verdict), f"{verdict['verdict']}: {harm(verdict)}"
     )
+
+
+@fault_case("KA15")
+def test_a_tower_may_die_just_before_the_last_deadline_without_the_operator():
+    """It has recorded the last segment by then. With --control, it lives."""
+    cluster = bare_cluster(2).serving()
+    run = cluster.run("run", "--segments=5", "--receivers-per-host=1", scenario=STAND).on_air()
+    run.at(1)
+    run.kill()
+    run.at(4.9)
+    if not CONTROL:
+        cluster.kill("tower-2")
+    run.at(8)
+    verdict = cluster.fetch("fetched", "--wait=3").json
+    need("verdict" in verdict, f"no verdict: {verdict}")
+    conclude(not verdict["causes"].get("in_doubt"), summary(verdict))
