@@ -5,7 +5,7 @@ Found by: a model's reading of the fix of [V3](V3-failed-starts-pass-for-down.md
 
 ## How it showed
 
-By reading: a host is killed with its supervisor, whose port is then taken. Every new supervisor ends at once, and the host is `gone` although its machine is there. That can give a false `kept`.
+A host is killed with its supervisor, whose port is then taken. Every new supervisor ends at once, and the host is `gone` although its machine is there. That can give a false `kept`.
 
 ## Cause
 
@@ -23,5 +23,3 @@ So can one whose supervisor cannot read its keys.
 ## Test
 
 `tests/cases`, case V13.
-
-TO RUN: that case, also without the fix, and cases V3b, V160, S220, S226, S363 and M901.

@@ -13,7 +13,7 @@ The fix of [V3](V3-failed-starts-pass-for-down.md) dropped a `failed-starts` of 
 
 ## Fix
 
-The length outlasts any number of reboots, until the node has run. It counts as if it had ended with this boot's first try. The file is now replaced in one step, and synced.
+The length outlasts any number of reboots, until the node has run. It counts as if it had ended with this boot's first try. The file is now synced.
 
 If the run is over by then, nothing says whether those starts failed on air. The host's mark then stands, so the gap is not `down`.
 
@@ -27,5 +27,3 @@ Each failed start waits for a sync.
 ## Test
 
 `tests/cases`, case V161. `FailedStartsTest.AddUpOverRebootsUntilTheNodeHasRun`, `Lineage.AMarkThatIsUpheldDoesNotNameTheIncarnationThatThenBegins`.
-
-TO RUN: those, and cases V3, V3b, V160, O11 and T402.

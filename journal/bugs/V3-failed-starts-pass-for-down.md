@@ -26,12 +26,9 @@ supervisor's own failure. After 1 s of it the host leaves a mark, so a gap whose
 ## Cost
 
 Starts that fail only after a run, on a cluster that no longer knows its time, leave that run's gap unreported.
-Under `--once`, a start that cannot write to its directory, or that a signal ends, still leaves no trace.
 
 ## Test
 
 `tests/cases`, cases V3 and V3b. `FailedStartsTest`.
 
-## Still open, with no case
-
-Under `--once`, a start that cannot write its directory, or that a signal ends, leaves no word, and passes for time down.
+[V203](V203-failed-starts-that-leave-no-word.md) has the starts that could leave no word.

@@ -1,7 +1,10 @@
+#include <optional>
+
 #include "cli/command.h"
 #include "cluster/control/supervisor/supervisor.h"
 #include "core/base/error.h"
 #include "core/base/parallel.h"
+#include "os/fatal_signals.h"
 
 namespace layercast::inline cli {
 namespace {
@@ -28,6 +31,7 @@ class NodeCommand : public Command {
     } catch (const BadInput&) {
       throw;  // The directory may be another node's.
     } catch (const std::exception&) {
+      if (!is_host(request_)) throw;
       if (!once_) show_failed_supervisor(request_);
       failed_starts.note_failure(BootClock::now());
       failed_starts.leave_word();
@@ -38,6 +42,8 @@ class NodeCommand : public Command {
   ExitStatus start(const FailedStarts& failed_starts) {
     if (!once_) return supervise_node(request_);
     const Descriptor companion = accompany_if_needed(request_);
+    std::optional<OnFatalSignal> crash;
+    if (is_host(request_)) crash.emplace(failed_starts.last_words());
     use_threads(1);  // A tower that plans must leave the other cores to the phones.
     run_node(request_, failed_starts);
     return ExitStatus::kSuccess;

@@ -2,12 +2,16 @@
 
 import fcntl
 import os
+import socket
 import uuid
 
 from cases.harness.case import CONTROL, conclude, enter_namespaces, need, write
 from cases.harness.cluster import FORTY_PHONES, small_cluster
 from cases.harness.commands import faults, rows, summary
 from cases.marks import fault_case
+
+# After a node's first.
+SUPERVISORS_PORT = 1
 
 
 @fault_case("V3")
@@ -94,6 +98,40 @@ def test_a_reboot_does_not_excuse_the_starts_that_failed_before_it():
     verdict = run.result()
     need(cluster.log("host-1").count("exited with status 4") > 5, "few starts failed")
     conclude(
-        verdict["verdict"] != "kept",
+        verdict["verdict"] != "kept" and verdict["slowest_resume"] > 2,
         f"{summary(verdict)}; slowest_resume {verdict['slowest_resume']}",
     )
+
+
+@fault_case("V13")
+def test_a_host_whose_supervisor_can_never_listen_is_not_gone():
+    """The case starts it every second, as a service manager would."""
+    cluster = small_cluster(2, FORTY_PHONES).start().serving()
+    run = cluster.run("run", "--segments=9", "--wait=8").on_air()
+    run.at(0.5)
+    cluster.kill("host-1")
+    place = cluster.places["host-1"]
+    with socket.create_server((place.address, place.port + SUPERVISORS_PORT)):
+        for seconds in range(1, 11):
+            run.at(seconds)
+            need(cluster.start("host-1").nodes["host-1"].wait(20) == 4, "the start did not fail")
+    verdict = run.result()
+    conclude(not verdict["absences"].get("gone"), summary(verdict))
+
+
+@fault_case("V203")
+def test_starts_that_cannot_reach_their_directory_count_too():
+    """A host has no supervisor, and for four starts its volume is empty and read-only."""
+    enter_namespaces()
+    cluster = small_cluster(2, FORTY_PHONES, supervised=False).start().serving()
+    script = f'mount -t tmpfs -o ro none {cluster.data("host-1")}; exec "$@"'
+    run = cluster.run("run", "--segments=8").on_air()
+    run.at(0.5)
+    cluster.kill("host-1")
+    for seconds in (1, 2, 3, 4):
+        run.at(seconds)
+        cluster.start("host-1", prefix=["unshare", "--mount", "sh", "-ec", script, "sh"])
+        need(cluster.nodes["host-1"].wait(20) == 4, "the start did not fail")
+    cluster.start("host-1")
+    verdict = run.result()
+    conclude(verdict["slowest_resume"] > 2, f"slowest_resume {verdict['slowest_resume']}")

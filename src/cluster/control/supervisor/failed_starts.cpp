@@ -1,15 +1,17 @@
 #include "cluster/control/supervisor/failed_starts.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
-#include <fstream>
 #include <sstream>
 #include <utility>
 
 #include "cluster/collector/progress_record.h"
+#include "core/coding/checksum.h"
 #include "os/clock_reading.h"
 
 namespace layercast::inline control {
@@ -17,20 +19,54 @@ namespace {
 
 constexpr const char* kVariable = "LAYERCAST_FAILED_STARTS";
 constexpr const char* kFile = "failed-starts";
+constexpr std::size_t kLongestWord = 256;
 // Twice what the systemd unit waits before its next try.
 constexpr Duration kLongestRetry = std::chrono::seconds(2);
+
+Path spare_file_of(const Path& data_directory) {
+  std::error_code ignored;
+  const Path name = absolute(data_directory / kFile, ignored).lexically_normal();
+  return fmt::format("/dev/shm/layercast-{}-{:x}", kFile, checksum(as_bytes(name.string())).low);
+}
+
+// Safe in a signal handler. Any user can put a file into shared memory.
+Descriptor open_own(const Path& file, int flags) {
+  Descriptor opened(
+      open(file.c_str(), flags | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK, S_IRUSR | S_IWUSR));
+  struct stat status {};
+  const bool is_own =
+      fstat(opened.get(), &status) == 0 && status.st_uid == geteuid() && status.st_nlink == 1;
+  return is_own ? std::move(opened) : Descriptor();
+}
+
+std::string word_in(const Path& file) {
+  std::string word(kLongestWord, '\0');
+  word.resize(std::max<ssize_t>(read(open_own(file, O_RDONLY).get(), word.data(), word.size()), 0));
+  return word;
+}
+
+// In place, since a disk writes one sector whole or not at all.
+bool put_word(const Path& file, const std::string& word) {
+  const Descriptor opened = open_own(file, O_WRONLY | O_CREAT);
+  return std::cmp_equal(write(opened.get(), word.data(), word.size()), word.size()) &&
+         fsync(opened.get()) == 0;
+}
 
 }  // namespace
 
 FailedStarts::FailedStarts(Path data_directory) : data_directory_(std::move(data_directory)) {
-  std::string line;
-  const char* handed = std::getenv(kVariable);
-  if (handed != nullptr) {
-    line = handed;
+  const Path spare = spare_file_of(data_directory_);
+  const std::string in_memory = word_in(spare);
+  if (const char* handed = std::getenv(kVariable)) {
+    take(handed, /*was_handed=*/true);
   } else {
-    std::getline(std::ifstream(data_directory_ / kFile), line);
+    take(in_memory.empty() ? word_in(data_directory_ / kFile) : in_memory, /*was_handed=*/false);
   }
-  std::istringstream words(line);
+  if (!in_memory.empty() && length_ + before_reboot_ == Duration::zero()) unlink(spare.c_str());
+}
+
+void FailedStarts::take(const std::string& word, bool was_handed) {
+  std::istringstream words(word);
   std::uint64_t boot = 0;
   std::int64_t since = 0;
   std::int64_t length = 0;
@@ -52,7 +88,7 @@ FailedStarts::FailedStarts(Path data_directory) : data_directory_(std::move(data
   since_ = Instant(Duration(since));
   length_ = Duration(length);
   const Duration waited = BootClock::now() - Instant(Duration(until));
-  if (handed == nullptr && waited > kLongestRetry) untried_for_ = waited;
+  if (!was_handed && waited > kLongestRetry) untried_for_ = waited;
   counted_until_ = Instant(Duration(until)) + untried_for_;
   forget_if_it_has_run();
 }
@@ -83,14 +119,26 @@ std::vector<std::string> FailedStarts::environment_for_child() const {
   return variables;
 }
 
-void FailedStarts::leave_word() const {
+void FailedStarts::leave_word() const { writer()(); }
+
+std::function<void()> FailedStarts::last_words() const {
+  FailedStarts failed = *this;
+  failed.note_failure(BootClock::now());
+  return failed.writer();
+}
+
+std::function<void()> FailedStarts::writer() const {
+  if (length_ == Duration::zero()) return [] {};
   std::error_code ignored;
-  if (length_ == Duration::zero() || !exists(data_directory_ / kProgressFile, ignored)) return;
-  try {
-    write_file(data_directory_ / kFile, text() + '\n');
-  } catch (const MachineFailure& failure) {
-    spdlog::debug("this start leaves no word: {}", failure.what());
-  }
+  return [has_progress = exists(data_directory_ / kProgressFile, ignored),
+          file = data_directory_ / kFile, spare = spare_file_of(data_directory_),
+          needs_spare = std::getenv(kVariable) == nullptr, word = text() + '\n'] {
+    if (has_progress && put_word(file, word)) {
+      unlink(spare.c_str());
+    } else if (needs_spare) {
+      put_word(spare, word);
+    }
+  };
 }
 
 // A disk that goes away, or comes back, does not show that.

@@ -3,10 +3,12 @@
 //
 // A start has failed if it ended by its own fault, and the directory's progress is as it found it.
 // Word of that goes two ways. A supervisor hands it to its next child, which needs no disk. And a
-// process that fails leaves it in the directory, for whatever starts the next one.
+// process that fails leaves it in the directory, for whatever starts the next one, or else in the
+// machine's shared memory.
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -33,15 +35,19 @@ class FailedStarts {
 
   // This process's own, with what a child must know.
   std::vector<std::string> environment_for_child() const;
-  // As far as the disk lets it, and only in a directory that has some progress.
+  // It writes nothing into a directory that has no progress.
   void leave_word() const;
+  // Leaves word that this try has failed too. The result is safe in a signal handler.
+  std::function<void()> last_words() const;
 
  private:
   using FileTime = std::filesystem::file_time_type;
 
   // Returns whether it has.
   bool forget_if_it_has_run();
+  void take(const std::string& word, bool was_handed);
   std::string text() const;
+  std::function<void()> writer() const;
 
   const Path data_directory_;
   FileTime idle_since_ = FileTime::min();  // No progress was written after this.

@@ -40,10 +40,6 @@ bool is_supervised() {
   return std::filesystem::equivalent(fmt::format("/proc/{}/exe", getppid()), kThisImage, ignored);
 }
 
-bool is_host(const NodeRequest& request) {
-  return request.name.starts_with(name_of(RoleKind::kHost));
-}
-
 // A ward outside a supervisor.
 struct LoneWard {
   explicit LoneWard(const NodeRequest& request)
@@ -139,6 +135,10 @@ ExitStatus supervise_node(NodeRequest request) {
   return status;
 }
 
+bool is_host(const NodeRequest& request) {
+  return request.name.starts_with(name_of(RoleKind::kHost));
+}
+
 Descriptor accompany_if_needed(const NodeRequest& request) {
   if (!is_host(request) || is_supervised()) return Descriptor();
   return start_companion(std::bind_front(accompany_host, request));
@@ -146,7 +146,7 @@ Descriptor accompany_if_needed(const NodeRequest& request) {
 
 void show_failed_supervisor(const NodeRequest& request) {
   try {
-    if (is_host(request)) LoneWard(request).get_on_the_roll();
+    LoneWard(request).get_on_the_roll();
   } catch (const std::exception& error) {
     spdlog::debug("the collectors were not told of this start: {}", error.what());
   }

@@ -87,5 +87,27 @@ TEST_F(FailedStartsTest, CountALongWaitOnlyIfTheNextTryFailsToo) {
   EXPECT_EQ(next.length(), 11s + (tried - now));
 }
 
+TEST_F(FailedStartsTest, AreLeftInMemoryIfTheDirectoryRefusesThem) {
+  make_progress(-1min);
+  create_directory(data / "failed-starts");
+  fail_for_a_second();
+  starts.leave_word();
+  EXPECT_EQ(FailedStarts(data).length(), 1s);
+  make_progress(0s);
+  EXPECT_EQ(FailedStarts(data).length(), 0s);
+}
+
+TEST_F(FailedStartsTest, CountACrashOnlyBeforeTheNodeHasRun) {
+  make_progress(-1min);
+  starts.note_try(BootClock::now() - 1s);
+  const std::function<void()> crash = starts.last_words();
+  EXPECT_EQ(FailedStarts(data).length(), 0s);
+  crash();
+  EXPECT_GE(FailedStarts(data).length(), 1s);
+  make_progress(0s);
+  crash();
+  EXPECT_EQ(FailedStarts(data).length(), 0s);
+}
+
 }  // namespace
 }  // namespace layercast
