@@ -1,19 +1,21 @@
 # V75: Hosts whose faults the next run lifts can leave a few segments of the earlier run unreported
 
-Status: open
+Status: fixed
 Found by: an independent tester, a model.
 
 ## How it showed
 
 Faults killed all nodes, and their `run` was killed. A new run lifted them. One or two segments within the hosts' gap had no rows, 2 times of 3.
 
+After the fix of [V22](V22-restored-towers-prove-silence.md), the hole reached to the gap's end: segments 2 to 9 had no rows.
+
 ## Cause
 
-Not found. Perhaps the run's end is marked too early.
+The verdict takes a segment to have come only if some node has a report of it or of a later one. The next run replaced this one before any node had made another.
 
 ## Fix
 
-None was tried.
+A tower's start on air shows that all earlier segments came. One after the run's end does not, since it may have been restored.
 
 ## Cost
 
@@ -21,4 +23,5 @@ None.
 
 ## Test
 
-`tests/cases`, case V75, which is expected to fail.
+`Rulings.ATowersStartOnAirShowsThatTheEarlierSegmentsCame`. It replaces the case, whose trigger was a race of about 1 s, and which took rows that end early for a pass.
+Made to demand the whole outage, that case failed before the fix, and passed twice of twice after it.

@@ -19,9 +19,16 @@ Rulings::Rulings(const RunSettings& settings, const Holdings& holdings,
     lost_.emplace(settings, holdings, records.incarnations, absences_.gaps(),
                   [&](std::uint32_t segment) { return consult(segment).towers.sightings; });
   }
+  const bool heeds_starts = format_of_run(records.incarnations) > kFormatOf06;
   for (const Incarnation& record : records.incarnations) {
-    if (record.host < kFirstTowerWriter || !record.mark || !record.mark->ended_before) continue;
-    ended_before_ = std::min(ended_before_, *record.mark->ended_before);
+    if (record.host < kFirstTowerWriter) continue;
+    if (record.mark && record.mark->ended_before) {
+      ended_before_ = std::min(ended_before_, *record.mark->ended_before);
+    }
+    // One that starts after the run may have been restored since.
+    if (heeds_starts && record.first_segment < settings.scenario.segments) {
+      segments_come_ = std::max(segments_come_, record.first_segment);
+    }
   }
   RangeSet reported;
   for (const auto& [writer, held] : holdings) {
@@ -59,7 +66,7 @@ SegmentOutcomes Rulings::on(std::uint32_t segment, SegmentClaims claims,
     });
     // No node knows of it. Its run may have been replaced before then, or have gone on after the
     // backup from which the towers that deny it were restored.
-    if (format > kFormatOf05 && segment >= absences_.segments_recorded() &&
+    if (format > kFormatOf05 && segment >= segments_come_ &&
         (while_down.doubt == Doubt::kNoTower ||
          (format > kFormatOf06 && while_down.outcome.cause == Cause::kOffAir))) {
       return {.segment = segment, .hosts = std::vector<HostOutcomes>(settings_.hosts)};
