@@ -27,5 +27,3 @@ On a full disk the copy fails, and the gap stays unreported.
 ## Test
 
 `tests/cases`, case V10. `Lineage.NorDoesADeathInThatEarlierRun`, `GapsTest.AProcessThatFollowedAnOlderRunMeanwhileWasFailedByItsFeed`.
-
-TO RUN: those, case C21, and the tests of the reporter.

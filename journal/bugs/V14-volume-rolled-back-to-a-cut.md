@@ -1,7 +1,7 @@
 # V14: A host whose volume is rolled back to the start of its cut is `down` in what it played meanwhile
 
 Status: open
-Found by: a model's reading of the fix of [V9](V9-rewound-to-the-start-of-a-cut.md).
+Found by: a model's reading of the fix of [V9](V9-rewound-to-the-start-of-a-cut.md), and then on processes.
 
 ## How it shows
 
@@ -15,5 +15,3 @@ That gap must be `down`, and any rule gives both one verdict. What is hidden is 
 ## Test
 
 `tests/cases`, case V14.
-
-TO RUN: that case, which should show the bug.

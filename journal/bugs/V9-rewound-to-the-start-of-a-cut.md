@@ -18,6 +18,7 @@ This page first said that no fix is possible, since a loss of power leaves the s
 which the file now records, or a time of modification that was set afterwards. The successor's record says that it comes from a copy.
 
 The gap is then in doubt for as far as the host can have held slots, and `down` from there. A goodbye, or a record from the true disk, ends the doubt.
+A copy that has missed a whole process cannot say how that one ended, so it explains no more than an empty disk.
 
 Towers name no predecessor on a copy. For a host, that would leave the whole gap unreported, and forget a crash.
 
@@ -28,6 +29,5 @@ A volume that is rolled back leaves no sign: [V14](V14-volume-rolled-back-to-a-c
 
 ## Test
 
-`tests/cases`, case V9. `GapsTest.ACopyOfTheDiskLeavesTheBlocksThatTheHostHeldInDoubtUnlessItSaidGoodbye`, `ProgressRecord.KnowsACopyOfItselfEvenAfterWritingToIt`.
-
-TO RUN: those, cases J33, O61, J301 and M401, `tests/cases/reports`, `test_backup.py`, and the schedules with a rewind.
+`tests/cases`, case V9. `GapsTest.ACopyOfTheDiskLeavesTheBlocksThatTheHostHeldInDoubtUnlessItSaidGoodbye`, `GapsTest.ACopyThatMissedAWholeProcessExplainsNothing`,
+`ProgressRecord.KnowsACopyOfItselfEvenAfterWritingToIt`.

@@ -224,8 +224,17 @@ void ProgressRecord::write(const std::optional<IncarnationProgress>& progress) {
 void ProgressRecord::set_aside() {
   if (std::exchange(has_aside_, true)) return;
   const auto keep = [this] {
-    std::error_code ignored;
-    copy_file(file_, aside_, std::filesystem::copy_options::overwrite_existing, ignored);
+    std::string bytes;
+    try {
+      bytes = bytes_in(file_);
+    } catch (const Error&) {
+      return;
+    }
+    Tail tail = tail_of(bytes);
+    tail.birth = 0;  // This copy lacks nothing.
+    if (found_ && found_->is_from_a_copy) tail.copied = found_->progress.incarnation.id;
+    std::memcpy(bytes.data() + kTailAt, &tail, sizeof tail);
+    overwrite(aside_, bytes, "");
   };
   writer_.submit(keep, [this] { syncer_.submit([this] { sync_with_its_name(aside_); }); });
 }

@@ -70,9 +70,13 @@ struct History {
 
     const std::set<IncarnationId> lineage = lineage_of(record.id);
     const auto ran_in_gap = [&](const auto& entry) { return has_batch_in(entry.first, gap); };
+    // A copy that has missed a whole process cannot say how that one ended.
+    const std::uint64_t known_until =
+        record.previous->is_from_a_copy ? records.at(predecessor).first_segment + 1 : gap.begin;
     const auto began_in_gap = [&](const auto& entry) {
       const std::uint32_t first = entry.second.first_segment;
-      return gap.begin <= first && first < gap.end && !lineage.contains(entry.first);
+      return std::min(known_until, gap.begin) <= first && first < gap.end &&
+             !lineage.contains(entry.first);
     };
     const auto marks_gap = [&](const Incarnation& one) {
       return one.previous && one.previous->id == predecessor && one.mark->of != record.id &&

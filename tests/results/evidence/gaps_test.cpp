@@ -63,6 +63,13 @@ TEST_F(GapsTest, ACopyOfTheDiskLeavesTheBlocksThatTheHostHeldInDoubtUnlessItSaid
   EXPECT_EQ(gaps().down, RangeSet({5, 18}));
 }
 
+TEST_F(GapsTest, ACopyThatMissedAWholeProcessExplainsNothing) {
+  ran(1, {0, 2});
+  ran(2, {2, 5}, {{.id = 1, .next_segment = 2}});
+  ran(3, {18, 20}, {{.id = 1, .next_segment = 5, .is_from_a_copy = true}});
+  EXPECT_EQ(gaps().unreported, RangeSet({5, 18}));
+}
+
 TEST_F(GapsTest, AProcessThatFollowedAnOlderRunMeanwhileWasFailedByItsFeed) {
   ran(1, {0, 5});
   ran(2, {9, 20}, {{.id = 1, .next_segment = 5, .fed = {0, 6}, .had_stray_successor = true}});
