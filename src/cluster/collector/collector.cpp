@@ -88,6 +88,8 @@ class Collector final : public Role {
     const Node* node = context_.layout.find(link->peer());
     const auto writer = node != nullptr ? writer_number(*node) : std::nullopt;
     if (!writer) return turn_away(*link);
+    // A tower names only the collectors that answer it without a break.
+    if (node->role == RoleKind::kTower) link->retransmit_eagerly();
     writers_.emplace(*writer, take_from(*writer, std::move(link)));
   }
 

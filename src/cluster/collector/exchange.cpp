@@ -35,6 +35,7 @@ Giver::Giver(Loop& loop, Archive& archive, std::unique_ptr<Link> link, Options o
 }
 
 void Giver::start_over() {
+  if (options_.is_eager) link().retransmit_eagerly();
   offered_ = owed_ = refused_ = {};
   read_.clear();
   offering_ = delivering_ = reading_ = false;

@@ -71,6 +71,8 @@ class Giver final : public Exchange {
     bool only_when_owing = false;
     // It does not deliver this one for now.
     std::function<std::optional<ReportKey>()> withheld = [] { return std::nullopt; };
+    // See Link::retransmit_eagerly().
+    bool is_eager = false;
   };
 
   Giver(Loop& loop, Archive& archive, std::unique_ptr<Link> link, Options options);

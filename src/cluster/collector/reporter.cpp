@@ -414,7 +414,8 @@ void Reporter::dial_collectors() {
     collectors_.push_back(std::make_unique<Giver>(
         context_.loop, spool_, std::move(link),
         Giver::Options{kOfferPeriod, kReportsPerDelivery, heard, /*only_when_owing=*/true,
-                       [this] { return is_tower() ? perhaps_forgotten() : std::nullopt; }}));
+                       [this] { return is_tower() ? perhaps_forgotten() : std::nullopt; },
+                       /*is_eager=*/is_tower()}));
   }
 }
 
