@@ -38,10 +38,16 @@ The next idea was to date it back to the last slot that it took. But its parents
 
 Its parents hear the same in both. So if it is lost, segments 1 to 5 may have been played, and must stay in doubt. A sound dating would gain two of the seven.
 
-## Fix left
+## Why it is open
 
-A parent would have to stop feeding a silent child sooner. Even then three segments stay in doubt.
+No evidence of the blocks that the host held can be had. Let a host lose power for good in one history. In the other it is cut off at that instant, plays those blocks, misses them, and is then lost.
+No other node can tell them apart. The first needs `gone` and the second a miss, so only `in_doubt` is wrong for neither. That is case V7.
+
+With segments of 1 s those are three blocks, and five if it is only mute. So the best rule would leave at least 9 of 1,200 batches in doubt if 3 hosts of 20 are lost in a minute, which is 0.75%, where there are now 21.
+A group that has less than that to spare above its promise stays `incomplete` under any sound rule.
+
+The doubt lasts at most 4 s, the lead with any head start, the deadline and two segments. `FaultSweep.AHostThatVanishesLeavesNoMoreInDoubtThanTheManualSays` checks that for segments of 0.1 to 6 s.
 
 ## Test
 
-`tests/cases`, case KA14. It demands one segment of doubt, which V7 shows to be too few, so it needs that bound with the fix.
+`tests/cases`, case KA14, which demands those five and is expected to fail.

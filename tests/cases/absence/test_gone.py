@@ -125,9 +125,9 @@ def fate_of_a_host_that_vanishes():
 
 
 @fault_case("KA14")
-def test_a_host_that_vanishes_leaves_one_segment_in_doubt():
+def test_a_host_that_vanishes_leaves_only_the_five_blocks_in_doubt_that_it_may_have_held():
     gone, doubted = fate_of_a_host_that_vanishes()
-    conclude(gone > 0 and doubted <= 1, f"{gone} segments gone, and {doubted} in doubt")
+    conclude(gone > 0 and doubted <= 5, f"{gone} segments gone, and {doubted} in doubt")
 
 
 @fault_case("S461b")

@@ -1,5 +1,7 @@
 // Slides faults from before air time to past the end, over timings and layouts. Every host's crowd
 // needs all of its time.
+#include <fmt/format.h>
+
 #include "cluster/host/drawn_faults.h"
 
 namespace layercast {
@@ -8,8 +10,12 @@ namespace {
 constexpr Breakdown kFullCrowd{kTimeToSpare, kAll, -1min, kForGood};
 constexpr std::uint32_t kGoodbye = kMachineStays | kNoNotice;
 
-bool is_settled(const std::optional<Outcome>& outcome) {
-  return outcome && (outcome->absent != Absence::kPresent || outcome->cause == Cause::kNone);
+bool is_absent(const std::optional<Outcome>& outcome) {
+  return outcome && outcome->absent != Absence::kPresent;
+}
+
+bool is_decoded(const std::optional<Outcome>& outcome) {
+  return outcome && !is_absent(outcome) && outcome->cause == Cause::kNone;
 }
 
 // The length of a segment in ms, and the deadline in hundredths of that.
@@ -40,22 +46,36 @@ class FaultSweep : public Excuses,
     return {parts, struck, from, between(shortest, one_of<Duration>({2s, 9s}))};
   }
 
+  Breakdown any_fault() {
+    return one_of<Breakdown>(
+        {own_fault(), own_fault(), back_end_fault(), small_fault(), witness_fault()});
+  }
+
+  Duration sealed_by(std::uint32_t segment) const {
+    return turn_of(scenario, segment).to + kSealDelay + kStep;
+  }
+
+  bool is_struck(const History& history, HostSegment place, Duration later = {}) const {
+    const auto [host, segment] = place;
+    return history.was_away(host, scenario.start_of(segment) - ahead() - kStep,
+                            sealed_by(segment) + later);
+  }
+
+  std::string describe(const History& history, HostSegment place) const {
+    const std::optional<Outcome>& outcome = history.outcomes.at(place);
+    return fmt::format("host {}, segment {}, cause {}, {} machines, {} slots, {}", place.first,
+                       place.second, outcome ? static_cast<int>(outcome->cause) : -1, machines,
+                       scenario.budget, history.describe());
+  }
+
   // Every outcome is a decode or an absence, and each absence overlaps a fault of its host.
   testing::AssertionResult is_all_accounted_for(std::vector<Breakdown> faults) {
     faults.push_back(kFullCrowd);
     const History history(scenario, hosts, faults, {}, machines);
     for (const auto& [place, outcome] : history.outcomes) {
-      const auto [host, segment] = place;
-      const Duration to = turn_of(scenario, segment).to + kSealDelay + kStep;
-      const bool is_struck =
-          history.was_away(host, scenario.start_of(segment) - ahead() - kStep, to);
-      const bool is_absent = outcome && outcome->absent != Absence::kPresent;
-      absences += is_absent ? 1 : 0;
-      if (is_settled(outcome) && (is_struck || !is_absent)) continue;
-      return testing::AssertionFailure()
-             << "host " << host << ", segment " << segment << ", cause "
-             << (outcome ? static_cast<int>(outcome->cause) : -1) << ", " << machines
-             << " machines, " << scenario.budget << " slots, " << history.describe();
+      absences += is_absent(outcome) ? 1 : 0;
+      if (is_absent(outcome) ? is_struck(history, place) : is_decoded(outcome)) continue;
+      return testing::AssertionFailure() << describe(history, place);
     }
     return testing::AssertionSuccess();
   }
@@ -90,6 +110,84 @@ TEST_P(FaultSweep, NorDoesAGoodbyeBesideRestartsOrALostCollector) {
         is_all_accounted_for({goodbye, fault_of(kHostLives, kAll - 1, at + between(0s, 8s))}));
   }
   EXPECT_GT(absences, 100);
+}
+
+TEST_P(FaultSweep, NoPairOfFaultsChangesAnEarlierOutcomeOrExcusesAHostThatWasThere) {
+  constexpr int kSteps = 60;
+  for (int step = 0; step < kSteps; ++step) {
+    draw_run_of(8s);
+    std::vector<Breakdown> faults{any_fault()};
+    faults[0].from = slid_to(step, kSteps);
+    add_near_another(faults, any_fault());
+    const Duration first = std::min(faults[0].from, faults[1].from);
+    faults.push_back(kFullCrowd);
+    const History history(scenario, hosts, faults, {}, machines);
+    for (const auto& [place, outcome] : history.outcomes) {
+      if (sealed_by(place.second) < first) {
+        ASSERT_TRUE(is_decoded(outcome)) << describe(history, place);
+      } else if (is_absent(outcome)) {
+        ++absences;
+        ASSERT_TRUE(is_struck(history, place, kSpoolPatience + kStep)) << describe(history, place);
+      }
+    }
+  }
+  EXPECT_GT(absences, 20);
+}
+
+TEST_P(FaultSweep, AFaultOfOneWitnessOrDiskChangesNothing) {
+  constexpr int kSteps = 12;
+  for (const std::uint32_t parts : {kCollectorRuns, kCollectorStores, kHostToCollectors,
+                                    kTowerToCollectors, kTowerToStore, kDiskSyncs, kDiskHasRoom}) {
+    for (int step = 0; step < kSteps; ++step) {
+      draw_run_of(8s);
+      const History history(scenario, hosts,
+                            {kFullCrowd, fault_of(parts, 1, slid_to(step, kSteps))}, {}, machines);
+      for (const auto& [place, outcome] : history.outcomes) {
+        ASSERT_TRUE(is_decoded(outcome)) << describe(history, place);
+      }
+    }
+  }
+}
+
+TEST_P(FaultSweep, AHostThatVanishesLeavesNoMoreInDoubtThanTheManualSays) {
+  constexpr int kSteps = 12;
+  for (int step = 0; step < kSteps; ++step) {
+    draw_run_of(15s + 10ms * std::get<0>(GetParam()));
+    const Breakdown loss{kMachineStays, 1, slid_to(step, kSteps), kForGood};
+    const History history(scenario, 3, {kFullCrowd, loss}, kLinkTimeout, machines);
+    Duration doubted{};
+    for (const auto& [place, outcome] : history.outcomes) {
+      ASSERT_TRUE(place.first == 0 ? outcome && !is_sure_miss(outcome) : is_decoded(outcome))
+          << describe(history, place);
+      absences += is_absent(outcome) ? 1 : 0;
+      if (!is_absent(outcome) && !is_decoded(outcome)) doubted += 1ms * scenario.segment_ms;
+    }
+    EXPECT_LE(doubted, 4s + ahead() + 1ms * (scenario.deadline_ms + 2 * scenario.segment_ms))
+        << history.describe();
+  }
+  EXPECT_GT(absences, 0);
+}
+
+TEST_P(FaultSweep, ACutThatSpreadsLinkByLinkExcusesOnlyTheTimeAfterItsLastLink) {
+  for (int trial = 0; trial < 10; ++trial) {
+    draw_run_of(45s);
+    const auto longest = one_of<Duration>({3s, 30s});
+    const Duration heals = longest + 8s;
+    std::vector<Breakdown> faults{kFullCrowd};
+    for (const std::uint32_t link : {kHostToTower, kHostToRelays, kHostToCollectors}) {
+      const Duration from = between(0s, longest);
+      faults.push_back({link, 1, from, heals - from});
+    }
+    const bool feed_went_last = faults[3].from <= std::max(faults[1].from, faults[2].from);
+    const History history(scenario, 3, faults);
+    for (const auto& [place, outcome] : history.outcomes) {
+      absences += is_absent(outcome) ? 1 : 0;
+      const bool may_miss = place.first == 0 && !feed_went_last;
+      ASSERT_TRUE(is_absent(outcome) ? is_struck(history, place) : is_decoded(outcome) || may_miss)
+          << describe(history, place);
+    }
+  }
+  EXPECT_GT(absences, 0);
 }
 
 TEST_P(FaultSweep, ACutThatHealsLinkByLinkLeavesNoSureMiss) {
