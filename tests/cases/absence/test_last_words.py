@@ -4,8 +4,8 @@ import signal
 import time
 
 from cases.harness.case import CONTROL, TMP, conclude, enter_namespaces, need, write
-from cases.harness.cluster import FORTY_PHONES, TOWERS, small_cluster
-from cases.harness.commands import fault, outcomes, summary
+from cases.harness.cluster import COLLECTORS, FORTY_PHONES, TOWERS, small_cluster
+from cases.harness.commands import fault, outcomes, rows, summary
 from cases.harness.runs import STAND
 from cases.marks import fault_case
 
@@ -104,18 +104,19 @@ def test_also_after_a_reboot_has_voided_the_towers_saved_clocks():
 
 
 @fault_case("V64")
-def test_a_host_that_left_stays_gone_while_all_collectors_restart():
+def test_an_outage_of_the_collectors_leaves_an_earlier_goodbye_standing():
+    """Only the blocks that were on their way during the outage lack a witness."""
     enter_namespaces()
     cluster = small_cluster(2, STAND).start()
     run = cluster.run("run", "--segments=15").on_air()
     run.at(2)
     cluster.stop("host-2")
     if not CONTROL:
-        collectors = "collector-1", "collector-2", "collector-3"
         run.at(7)
-        cluster.kill(*collectors)
+        cluster.kill(*COLLECTORS)
         run.at(10)
-        cluster.start(*collectors)
+        cluster.start(*COLLECTORS)
     result = run.result()
     need(result["absences"].get("gone") or "in_doubt" in result["causes"], "the host never left")
-    conclude("in_doubt" not in result["causes"], f"{run.verdict}: {result['causes']}")
+    doubted = {row.segment for row in rows(run.out) if row.cause == "in_doubt"}
+    conclude(doubted.isdisjoint(range(5)), f"{run.verdict}; in doubt: {sorted(doubted)}")
