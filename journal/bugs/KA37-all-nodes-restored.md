@@ -30,6 +30,4 @@ and read as a power cut.
 
 `tests/cases`, case KA37. Case KA37b has a run that goes on.
 
-## Still open, with no case
-
-Snapshots of every disk that are rolled back in mid-run read as a loss of power.
+[V200](V200-all-volumes-rolled-back.md) has the snapshots.

@@ -32,9 +32,4 @@ A machine that is cut off looks like a dead one. So a fetch that lacks the other
 
 `tests/cases`, cases O60 and B228.
 
-## Still open, with no case
-
-Take two histories. In this bug's, the second machine dies. In the other it is cut off, and the first freezes with the hosts. Until the
-second is heard again, every node within a fetch's reach holds the same bytes in both, so a fetch gives both one verdict. `incomplete` would
-bring this bug back, for one ordinary fault. `kept` is false in the other, until a later fetch. The verdict could at least
-say that it rests on one tower, which was not tried.
+[V201](V201-freeze-beside-a-cut-off-tower.md) has what the cost can hide.

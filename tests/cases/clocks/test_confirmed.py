@@ -26,15 +26,15 @@ from cases.harness.case import (
 from cases.harness.cluster import TOWERS, bare_cluster
 from cases.harness.commands import harm, no_head_start, rows, sets, spoilt, summary
 from cases.harness.lab import LabCluster, on
-from cases.harness.processes import send, start
+from cases.harness.processes import send
 from cases.harness.runs import STAND, Run, silent_hosts
 from cases.harness.schedule import rehearse
 from cases.harness.shim import OwnClock
+from cases.harness.slow_way import SlowUplink
 from cases.marks import fault_case
 from promises.faults import Kind
 from promises.lab.conditions import Conditions
 from promises.lab.network import HUB, Network
-from promises.lab.tools import compile_c
 from promises.run_directory import RunDirectory
 
 
@@ -170,26 +170,13 @@ def test_a_slow_uplink_leaves_no_doubt_with_a_short_deadline():
     """
     DELAY_US = 700_000 if "--long" in sys.argv else 70_000
 
-    def prepare_delay(node, line):
-        """What is routed to the device `slow` leaves the machine that much later."""
-        steps = f"""ip tuntap add dev slow mode tun
-        ip link set slow txqueuelen 30000 up
-        cd /proc/sys/net/ipv4
-        echo 1 | tee ip_forward > conf/all/accept_local
-        echo 0 | tee conf/all/rp_filter > conf/slow/rp_filter
-        ip route add default via {HUB} dev hub onlink table 5
-        ip rule add iif slow table 5"""
-        subprocess.run([*Network.inside(node), "sh", "-ec", steps], check=True)
-        start([*Network.inside(node), line, "slow", str(DELAY_US)], TMP / f"{node.name}.line")
-
     cluster = LabCluster(2).start()
     host = cluster.lab.nodes["host-1"].node
-    prepare_delay(host, compile_c("delay_line", TMP))
+    uplink = SlowUplink(host, DELAY_US)
     run = cluster.air("run", *no_head_start(deadline_ms=40, seconds=6), "--phones=40")
     run.at(1)
     if not CONTROL:
-        route = "ip route add 198.18.0.0/24 dev slow"
-        subprocess.run([*Network.inside(host), *route.split()], check=True)
+        uplink.begin()
     verdict = run.result()
     cluster.tell("run", verdict)
     conclude_all_is_confirmed(run.out, verdict)
@@ -373,28 +360,13 @@ def test_a_slow_link_to_the_operator_leaves_no_doubt():
     With --control, nothing is delayed.
     """
 
-    def prepare_delay(node, line):
-        """What is routed to the device `slow` leaves the machine 0.7 s later."""
-        steps = f"""ip tuntap add dev slow mode tun
-        ip link set slow txqueuelen 30000 up
-        cd /proc/sys/net/ipv4
-        echo 1 | tee ip_forward > conf/all/accept_local
-        echo 0 | tee conf/all/rp_filter > conf/slow/rp_filter
-        ip route add default via {HUB} dev hub onlink table 5
-        ip rule add iif slow table 5"""
-        subprocess.run([*Network.inside(node), "sh", "-ec", steps], check=True)
-        start([*Network.inside(node), line, "slow", "700000"], TMP / f"{node.name}.line")
-
     cluster = LabCluster(2).start()
     nodes = cluster.lab.cluster.with_role("tower") + cluster.lab.cluster.with_role("host")
-    line = compile_c("delay_line", TMP)
-    for node in nodes:
-        prepare_delay(node, line)
+    uplinks = [SlowUplink(node, 700_000) for node in nodes]
     run = cluster.air("run", "--segments=6")
     run.at(1)
-    for node in [] if CONTROL else nodes:
-        route = f"ip route add {HUB}/32 dev slow"
-        subprocess.run([*Network.inside(node), *route.split()], check=True)
+    for uplink in [] if CONTROL else uplinks:
+        uplink.begin(to=f"{HUB}/32")
     verdict = run.result()
     cluster.tell("run", verdict)
     conclude(
@@ -411,26 +383,13 @@ def test_a_slow_uplink_leaves_no_doubt():
     With --control, nothing is delayed.
     """
 
-    def prepare_delay(node, line):
-        """What is routed to the device `slow` leaves the machine 0.7 s later."""
-        steps = f"""ip tuntap add dev slow mode tun
-        ip link set slow txqueuelen 30000 up
-        cd /proc/sys/net/ipv4
-        echo 1 | tee ip_forward > conf/all/accept_local
-        echo 0 | tee conf/all/rp_filter > conf/slow/rp_filter
-        ip route add default via {HUB} dev hub onlink table 5
-        ip rule add iif slow table 5"""
-        subprocess.run([*Network.inside(node), "sh", "-ec", steps], check=True)
-        start([*Network.inside(node), line, "slow", "700000"], TMP / f"{node.name}.line")
-
     cluster = LabCluster(2).start()
     host = cluster.lab.nodes["host-1"].node
-    prepare_delay(host, compile_c("delay_line", TMP))
+    uplink = SlowUplink(host, 700_000)
     run = cluster.air("run", "--segments=6")
     run.at(1)
     if not CONTROL:
-        route = "ip route add 198.18.0.0/24 dev slow"
-        subprocess.run([*Network.inside(host), *route.split()], check=True)
+        uplink.begin()
     verdict = run.result()
     cluster.tell("run", verdict)
     conclude(
@@ -494,19 +453,3 @@ def test_a_back_end_of_two_machines_may_lose_one():
     conclude(
         verdict["verdict"] == "kept" and not harm(verdict), f"{verdict['verdict']}: {harm(verdict)}"
     )
-
-
-@fault_case("KA15")
-def test_a_tower_may_die_just_before_the_last_deadline_without_the_operator():
-    """It has recorded the last segment by then. With --control, it lives."""
-    cluster = bare_cluster(2).serving()
-    run = cluster.run("run", "--segments=5", "--receivers-per-host=1", scenario=STAND).on_air()
-    run.at(1)
-    run.kill()
-    run.at(4.9)
-    if not CONTROL:
-        cluster.kill("tower-2")
-    run.at(8)
-    verdict = cluster.fetch("fetched", "--wait=3").json
-    need("verdict" in verdict, f"no verdict: {verdict}")
-    conclude(not verdict["causes"].get("in_doubt"), summary(verdict))

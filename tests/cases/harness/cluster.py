@@ -135,6 +135,16 @@ class Cluster(Operator):
             self.data(name).mkdir()
             self._tar("-xf", name)
 
+    def roll_back(self, *names):
+        """As `restore`, but `progress` shows no sign of it, as after a snapshot of the volume."""
+        for name in names:
+            progress = self.data(name) / "progress"
+            same_file = progress.rename(self.home / "progress") if progress.exists() else None
+            self.restore(name)
+            if same_file:
+                then = progress.read_bytes()
+                same_file.replace(progress).write_bytes(then)
+
     def metric(self, name, metric):
         node = self.places[name]
         with contextlib.suppress(OSError, http.client.HTTPException):

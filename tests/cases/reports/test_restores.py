@@ -159,10 +159,7 @@ def test_a_restore_of_all_nodes_puts_no_aired_segment_off_air():
     conclude(off_air == 0, f"the copy is {fetched.verdict} with {off_air} more rows off air")
 
 
-@fault_case("KA37b")
-def test_nor_does_it_if_the_restored_nodes_go_on_with_the_run():
-    """With --control, they only restart."""
-
+def restore_all_nodes_on_air(in_place):
     def await_video(out, after, count):
         def played():
             cluster.fetch(out, "--wait=0")
@@ -180,9 +177,21 @@ def test_nor_does_it_if_the_restored_nodes_go_on_with_the_run():
     aired = await_video("match", max(before), 5)
     cluster.stop()
     if not CONTROL:
-        cluster.restore(*cluster.names)
+        (cluster.roll_back if in_place else cluster.restore)(*cluster.names)
     cluster.start().serving()
     need(wait_for(cluster.runs, 60), "the store does not answer")
     await_video("copy", max(aired), 1)
     denied = aired & {row.segment for row in rows("copy") if row.cause == "off_air"}
     conclude(not denied, f"segments {sorted(denied)} were played, and are off air")
+
+
+@fault_case("KA37b")
+def test_nor_does_it_if_the_restored_nodes_go_on_with_the_run():
+    """With --control, they only restart."""
+    restore_all_nodes_on_air(in_place=False)
+
+
+@fault_case("V200")
+def test_nor_if_their_volumes_are_rolled_back():
+    """With --control, they only restart."""
+    restore_all_nodes_on_air(in_place=True)
