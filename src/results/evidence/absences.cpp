@@ -20,6 +20,7 @@ Absences::Absences(const RunSettings& settings, const Holdings& holdings,
     down_.add(gaps.in_doubt);
     down_.add(gaps.unfed);
     down_.add(gaps.unwatched);
+    down_.add(gaps.after_a_copy);
     down_.add(gaps.unsealed);
     if (weighs_lost_hosts) down_.add(gaps.unreported);
   }

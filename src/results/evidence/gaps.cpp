@@ -178,7 +178,7 @@ Gaps gaps_in(const History& history, const RunSettings& settings) {
     if (history.may_have_played_on(*record.previous)) {
       proven.remove({0, first_after_death(scenario, gap.begin, kLead + settings.head_start())});
     }
-    unplayed.add(proven.without(history.unwatched));
+    unplayed.add(proven);
   }
   Gaps gaps{.unreported = lacking};
   for (const auto& [death, set] :
@@ -188,8 +188,10 @@ Gaps gaps_in(const History& history, const RunSettings& settings) {
     gaps.unreported = gaps.unreported.without(*set);
   }
   gaps.unfed = gaps.down.shared_with(unfed);
-  gaps.unwatched = gaps.down.without(unfed).without(unplayed);
-  gaps.down = gaps.down.without(unfed).shared_with(unplayed);
+  gaps.unwatched = gaps.down.without(unfed).shared_with(history.unwatched);
+  gaps.down = gaps.down.without(unfed).without(history.unwatched);
+  gaps.after_a_copy = gaps.down.without(unplayed);
+  gaps.down = gaps.down.shared_with(unplayed);
   gaps.unsealed = gaps.unreported.shared_with(history.unsealed());
   gaps.unreported = gaps.unreported.without(gaps.unsealed);
   return gaps;

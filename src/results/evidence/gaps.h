@@ -35,8 +35,10 @@ struct Gaps {
   // ...or was killed, but the feed had failed the host and may have lost them anyway...
   RangeSet unfed;
   // ...or may have sealed them, if its disk was rewound or hung. A parent that would know is gone,
-  // the collectors have lost their reports, or the host came back on a copy of its files.
+  // or the collectors have lost their reports.
   RangeSet unwatched;
+  // ...or may have played them since the copy of its files on which it came back.
+  RangeSet after_a_copy;
   // Played, with a phone that had missed or was not done, and cut short before the seal.
   RangeSet unsealed;
   // All others. A batch may yet come, or may be lost with its disk: see lost_hosts.h.

@@ -214,6 +214,7 @@ enum class Doubt : std::uint8_t {
   kLostHost,
   kCollectorsApart,  // It heard all the collectors, and no tower heard any.
   kUnsealed,         // See Incarnation::Previous::unsealed.
+  kCopy,             // See Incarnation::Previous::is_from_a_copy.
 };
 
 // One host's outcomes for one segment.

@@ -70,6 +70,7 @@ SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
     fill(gaps[host].in_doubt, doubted(while_down, Doubt::kMemory));
     fill(gaps[host].unfed, doubted(while_down, Doubt::kFailedFeed));
     fill(gaps[host].unwatched, doubted(while_down, Doubt::kNoParent));
+    fill(gaps[host].after_a_copy, doubted(while_down, Doubt::kCopy));
     fill(gaps[host].unsealed, doubted(while_down, Doubt::kUnsealed));
   }
   return merged;

@@ -140,8 +140,9 @@ std::string_view lacking_witness(Doubt doubt) {
       return "the host was killed or started while its feed had failed";
     case Doubt::kNoParent:
       return "the host's batches were reaching no collector, and a parent that knew how far it got "
-             "died, or else the collectors in reach have lost reports, or the host came back on a "
-             "copy of its directory";
+             "died, or else the collectors in reach have lost reports";
+    case Doubt::kCopy:
+      return "the host came back on a copy of its directory, and may have played on since that";
     case Doubt::kNoCollector:
       return "no collector is known to have been there to hear from the host";
     case Doubt::kNoTower:

@@ -57,7 +57,7 @@ TEST_F(GapsTest, ButNobodyWaitsForOneThatWasNeverSealed) {
 TEST_F(GapsTest, ACopyOfTheDiskLeavesTheBlocksThatTheHostHeldInDoubtUnlessItSaidGoodbye) {
   ran(1, {0, 5});
   ran(2, {18, 20}, {{.id = 1, .next_segment = 5, .is_from_a_copy = true}});
-  EXPECT_EQ(gaps().unwatched, RangeSet({5, 10}));
+  EXPECT_EQ(gaps().after_a_copy, RangeSet({5, 10}));
   EXPECT_EQ(gaps().down, RangeSet({10, 18}));
   records.push_back({.id = 3, .mark = Incarnation::Mark{.end = Incarnation::Previous{1, 5}}});
   EXPECT_EQ(gaps().down, RangeSet({5, 18}));
