@@ -5,7 +5,7 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## A false `kept`
 
-- Left over from [B320](bugs/B320-separate-freezes.md), [O60](bugs/O60-two-machine-back-end.md), [V3](bugs/V3-failed-starts-pass-for-down.md)
+- Left over from [B320](bugs/B320-separate-freezes.md)
 
 ## A plan that is too small
 
@@ -21,15 +21,12 @@ each first. Where a fix left something over, the end of its file says what.
 
 - [KA12](bugs/KA12-advice-overshoots-on-an-event.md): Advice may overshoot on a planned event
 - [KA13](bugs/KA13-larger-budget-refused.md): A budget above `min_budget` can be refused, or carry less video
-- Left over from [N36](bugs/N36-risk-of-fades-beside-peaks.md), [B71](bugs/B71-faded-sample-of-many-sizes.md),
-  [KA37](bugs/KA37-all-nodes-restored.md), [V23](bugs/V23-stopped-run-airs-again.md),
+- Left over from [N36](bugs/N36-risk-of-fades-beside-peaks.md), [B71](bugs/B71-faded-sample-of-many-sizes.md), [V23](bugs/V23-stopped-run-airs-again.md),
   [V73](bugs/V73-stop-with-dead-towers.md), [T509](bugs/T509-air-time-lost-while-down.md)
 
 ## A verdict that cannot tell
 
-- [KA15](bugs/KA15-doubt-without-the-operator.md): Without the operator, the towers' faults leave decodes `in_doubt`
 - [KA17](bugs/KA17-cut-on-a-loaded-machine.md): On a loaded machine, a plain cut was `in_doubt`
-- [KA16](bugs/KA16-lasting-delay-leaves-doubt.md): A lasting delay leaves decodes `in_doubt`
 
 ## Hangs and lost air time
 

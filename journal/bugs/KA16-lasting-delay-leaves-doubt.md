@@ -1,11 +1,18 @@
 # KA16: A lasting delay leaves decodes `in_doubt`
 
-Status: open, with no case
+Status: open
 Found by: a model's reading of the journal and the manual of c1d3c1c7.
 
-- What happens: A lasting delay on the way to a host leaves decodes `in_doubt`, though delay is promised to change no outcome. A clock that is
-  uncertain by 0.5 s gives sure misses.
-- Sources: docs/promises.md, 615f3165; journal/confirmed-deadlines.md; B122.
-- Tried: B222 and B223.
-- Fix (not tried): Let the host open its blocks earlier by the looseness, out of the feed's lead. Doubt what the clock alone cost.
-- It was not reproduced for this page.
+## How it showed
+
+From 1 s on, all that passed to or from a host took 0.2 s longer, with 0.15 s to decode. 1,920 of 2,160 outcomes were `in_doubt`. With either way alone, none is.
+
+## Cause
+
+The host times its blocks by the tight bounds that it had before. Each later reading is looser by the delay of its question, so it confirms none of them.
+
+No evidence can confirm them. Had the host frozen for 0.2 s, and only the way to it slowed, by 0.4 s, every node would see the same: see [J211](J211-freeze-and-slower-way-back.md).
+
+## Test
+
+`tests/cases`, case KA16, which is expected to fail.

@@ -1,6 +1,11 @@
 """The bugs that are open. Their tests are expected to fail."""
 
 OPEN = {
+    "KA16",
+    "KA15",
+    "V200",
+    "V14",
+    "V201",
     "J211",
     "K7",
     "KA10",
@@ -13,7 +18,6 @@ OPEN = {
     "S321",
     "S462",
     "T718",
-    "V10",
     "V101",
     "V11",
     "V111",
@@ -27,12 +31,8 @@ OPEN = {
     "V87",
     "V89",
     "V80",
-    "V75",
-    "V64",
-    "V161",
     "V28",
     "V63",
-    "V9",
 }
 
 # Bugs that were found twice: the later ID, and the first.
