@@ -85,7 +85,10 @@ std::string Connection::peer_certificate() {
   return net::peer_certificate(stream_.native_handle());
 }
 
-void Connection::answer() { shake_hands(asio::ssl::stream_base::server); }
+void Connection::answer() {
+  accepted_ = true;
+  shake_hands(asio::ssl::stream_base::server);
+}
 
 void Connection::call(tcp::socket socket) {
   if (closed_) return;

@@ -71,6 +71,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void tick();
 
   void close();
+  void close_if_accepted() {
+    if (accepted_) close();
+  }
 
  private:
   // Wraps the next step: it is skipped after close(), and an error closes the connection.
@@ -93,6 +96,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::string conflict_;
   Instant heard_at_;
   std::optional<Instant> connected_at_;
+  bool accepted_ = false;
   bool secured_ = false;
   bool greeted_ = false;  // Keep-alives begin only after the owner's first frame.
   bool closed_ = false;

@@ -56,9 +56,15 @@ class Connections {
     if (cut) for_each(&Connection::close);
   }
 
+  void stand_aside(bool aside) {
+    aside_ = aside;
+    if (aside) for_each(&Connection::close_if_accepted);
+  }
+
   AddressBook& addresses() { return addresses_; }
   DialQueue& dials() { return dials_; }
   bool is_cut() const { return cut_; }
+  bool is_aside() const { return aside_; }
   Traffic traffic() const { return traffic_; }
 
  private:
@@ -71,6 +77,7 @@ class Connections {
   Traffic traffic_;
   std::vector<std::weak_ptr<Connection>> all_;
   std::atomic<bool> cut_ = false;
+  bool aside_ = false;
   Subscription ticker_;
   AddressBook addresses_;
   DialQueue dials_;
@@ -361,6 +368,7 @@ class Listener {
         [this, alive = std::weak_ptr(acceptor_)](const std::error_code& error, tcp::socket socket) {
           if (alive.expired()) return;
           if (error) return accept_later();  // Such as too many open files, which may pass.
+          if (connections_.is_aside()) return accept();
           auto caller = std::make_unique<Caller>(*this, connections_.make(std::move(socket)));
           caller->connection->answer();
           callers_.emplace(caller.get(), std::move(caller));
@@ -437,6 +445,10 @@ std::unique_ptr<Link> Network::dial(const Node& node, const std::string& service
 void Network::set_cut(bool cut) { state_->connections.set_cut(cut); }
 
 bool Network::is_cut() const { return state_->connections.is_cut(); }
+
+void Network::stand_aside(bool aside) { state_->connections.stand_aside(aside); }
+
+bool Network::is_aside() const { return state_->connections.is_aside(); }
 
 Traffic Network::traffic() const { return state_->connections.traffic(); }
 

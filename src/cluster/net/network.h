@@ -116,6 +116,11 @@ class Network {
   // Any thread may ask.
   bool is_cut() const;
 
+  // While it stands aside for another process of its name, the links that it accepted are closed,
+  // and it accepts none. Those that it dials go on, but no registry is told where it is.
+  void stand_aside(bool aside);
+  bool is_aside() const;
+
   Traffic traffic() const;
 
  private:

@@ -38,6 +38,12 @@ std::string serialize(const MemberState& state) {
   message.set_next_generation(state.next_generation);
   message.set_slow_term(state.slow_term);
   for (const std::string& certificate : state.certificates) message.add_certificates(certificate);
+  message.set_process(state.process);
+  for (const NameHolder& holder : state.heard) {
+    wire::StoreMemberState::NameHolder& told = *message.add_heard();
+    told.set_process(holder.process);
+    told.set_generation(holder.generation);
+  }
   if (state.config) {
     wire::StoreMemberState::ClusterConfig& config = *message.mutable_config();
     for (const std::uint64_t id : state.config->incarnations) config.add_incarnations(id);
@@ -49,7 +55,7 @@ std::string serialize(const MemberState& state) {
 
 std::optional<MemberState> parse_member_state(std::string_view bytes) {
   wire::StoreMemberState message;
-  if (!message.ParseFromArray(bytes.data(), bytes.size()) ||
+  if (!message.ParseFromArray(bytes.data(), bytes.size()) || message.heard_size() != kStores ||
       message.phase() > static_cast<std::uint32_t>(Phase::kVoting)) {
     return std::nullopt;
   }
@@ -58,7 +64,11 @@ std::optional<MemberState> parse_member_state(std::string_view bytes) {
                     .ledger_generation = message.ledger_generation(),
                     .next_generation = message.next_generation(),
                     .slow_term = message.slow_term(),
-                    .certificates = {message.certificates().begin(), message.certificates().end()}};
+                    .certificates = {message.certificates().begin(), message.certificates().end()},
+                    .process = message.process()};
+  for (std::uint32_t index = 0; index < kStores; ++index) {
+    state.heard[index] = {message.heard(index).process(), message.heard(index).generation()};
+  }
   if (!message.has_config()) return has_generation(state) ? std::nullopt : std::optional(state);
   const wire::StoreMemberState::ClusterConfig& config = message.config();
   if (config.incarnations_size() != kStores || config.sources().empty()) return std::nullopt;

@@ -288,6 +288,21 @@ TEST_F(Links, StayOpenWhenASecondProcessClaimsTheName) {
   EXPECT_EQ(closed, 0);
 }
 
+TEST_F(Links, ToAProcessThatStandsAsideCloseWhileItsOwnGoOn) {
+  Echo echo(cluster);
+  const auto link = dial(host.network, tower);
+  ASSERT_TRUE(eventually([&] { return link->is_open(); }));
+  host.network.stand_aside(true);
+  link->send("still here");
+  ASSERT_TRUE(eventually([&] { return !heard.empty(); }));
+
+  echo.node.network.stand_aside(true);
+  ASSERT_TRUE(eventually([&] { return closed == 1; }));
+  EXPECT_TRUE(stays_closed());
+  echo.node.network.stand_aside(false);
+  EXPECT_TRUE(eventually([&] { return link->is_open(); }));
+}
+
 TEST_F(DistantLinks, LetNoMessagePassTheDatagramsThatHaveArrived) {
   ASSERT_TRUE(connect_and_send(distant, "first", kPatience));
   ASSERT_TRUE(eventually([&] { return !heard.empty(); }));

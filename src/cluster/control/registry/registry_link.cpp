@@ -10,7 +10,7 @@
 namespace layercast::inline control {
 namespace {
 
-// Two processes of one name correct each other for as long as both run.
+// Two processes of one name correct each other until one ends or stands aside.
 constexpr Duration kBetweenClaims = std::chrono::seconds(1);
 
 }  // namespace
@@ -23,6 +23,7 @@ void doubt_own_address(const Node& self) {
 RegistryLink::RegistryLink(Loop& loop, Network& network, const Layout& layout, const Node* self,
                            const Node& keeper, Heard heard)
     : loop_(loop),
+      network_(network),
       layout_(layout),
       self_(self),
       keeper_(keeper),
@@ -61,6 +62,10 @@ void RegistryLink::learn_own_address(const std::string& seen_at) {
 }
 
 void RegistryLink::claim() {
+  if (network_.is_aside()) {
+    correction_ = loop_.after(kBetweenClaims, [this] { claim(); });
+    return;
+  }
   correction_.reset();
   claimed_at_ = BootClock::now();
   link_->send(serialize(RegistryNews{{{self_, self_->latest().location()}}}));

@@ -18,7 +18,7 @@ inline bool keeps_registry(RoleKind role) {
 void doubt_own_address(const Node& self);
 
 // The dialler's end of a link to a registry. It says where its own node is, and says so again
-// whenever the registry has that wrong.
+// whenever the registry has that wrong. While the node stands aside, that waits.
 class RegistryLink {
  public:
   // Never told of a wrong entry about the node itself.
@@ -40,6 +40,7 @@ class RegistryLink {
   void claim();
 
   Loop& loop_;
+  const Network& network_;
   const Layout& layout_;
   const Node* self_;
   const Node keeper_;

@@ -38,6 +38,8 @@ constexpr int kFailedStartsToReport = 3;
 // A stranded etcd that leaves so many requests unanswered is given up without a copy.
 constexpr int kMostFailedRescues = 3;
 
+constexpr const char* kStandsAside = "the other members hear another process of its name";
+
 class Member : public Role {
  public:
   explicit Member(const NodeContext& context) : context_(context) { begin_incarnation(); }
@@ -53,6 +55,7 @@ class Member : public Role {
   }
 
   RoleStatus status() const override {
+    if (context_.network.is_aside()) return {.trouble = kStandsAside};
     const bool waits = !serving_ && obstacle_.empty();
     return {.ready = serving_,
             .obstacle = obstacle_,
@@ -182,6 +185,7 @@ class Member : public Role {
 
   void step() {
     if (const std::optional<std::string> reason = reason_to_start_over()) start_over(*reason);
+    heed_namesakes();
     if (stranded_) due_ = std::min(due_, BootClock::now() + kTick / 2);
     if (busy_ || context_.network.is_cut() || BootClock::now() < due_) return;
     if (me_.phase == Phase::kWaiting) {
@@ -192,6 +196,18 @@ class Member : public Role {
       tend_etcd();
     }
     peers_.announce(me_);
+  }
+
+  // Whoever has a link to one that stands aside loses it, and so dials the other.
+  void heed_namesakes() {
+    const bool aside = stands_aside(peers_.members(), context_.self.index);
+    if (aside == context_.network.is_aside()) return;
+    context_.network.stand_aside(aside);
+    if (aside) {
+      spdlog::warn("standing aside: {}", kStandsAside);
+    } else {
+      spdlog::info("no longer standing aside");
+    }
   }
 
   std::optional<std::string> reason_to_start_over() {
@@ -208,7 +224,7 @@ class Member : public Role {
   }
 
   void seek_generation() {
-    if (context_.self.latest().address.empty()) return;
+    if (context_.self.latest().address.empty() || context_.network.is_aside()) return;
     const Members& members = peers_.members();
     me_.config = config_to_sign(members);
     peers_.announce(me_);

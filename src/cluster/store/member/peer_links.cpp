@@ -5,6 +5,7 @@
 #include "cluster/layout/authority.h"
 #include "cluster/store/member/ledger_service.h"
 #include "cluster/store/messages.h"
+#include "os/random_id.h"
 
 namespace layercast::inline store {
 namespace {
@@ -17,6 +18,7 @@ PeerLinks::PeerLinks(const NodeContext& context, const std::function<void()>& ch
     : layout_(context.layout),
       signer_(context.keys),
       self_(context.self.index),
+      process_(random_id()),
       service_(context.network.serve(kService, [this, &context](std::unique_ptr<Link> link) {
         const Node* node = context.layout.find(link->peer());
         if (node == nullptr || node->role != RoleKind::kStore) {
@@ -29,6 +31,7 @@ PeerLinks::PeerLinks(const NodeContext& context, const std::function<void()>& ch
     const auto hear = [this, index = peer.index, changed](const std::optional<MemberState>& state) {
       members_[index] = state;
       if (state) note_certificates(*state);
+      if (members_[self_]) tell(*members_[self_]);
       changed();
     };
     const auto opened = [this, place = dialled_.size()] {
@@ -65,6 +68,15 @@ void PeerLinks::note_certificates(const MemberState& peer) {
 
 void PeerLinks::announce(MemberState me) {
   for (const auto& [name, certificate] : certificates_) me.certificates.push_back(certificate);
+  tell(std::move(me));
+}
+
+void PeerLinks::tell(MemberState me) {
+  me.process = process_;
+  for (std::uint32_t index = 0; index < kStores; ++index) {
+    const std::optional<MemberState>& other = members_[index];
+    if (index != self_) me.heard[index] = other ? holder_of(*other) : NameHolder();
+  }
   if (members_[self_] == me) return;
   members_[self_] = me;
   for (const std::unique_ptr<Link>& link : listeners_) link->send(serialize(me));

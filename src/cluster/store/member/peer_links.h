@@ -29,12 +29,15 @@ class PeerLinks {
   std::string own_authorities() const;
 
  private:
+  // Adds who we are and whom we hear, and sends the state if that is news.
+  void tell(MemberState me);
   void admit(std::unique_ptr<Link> link);
   void note_certificates(const MemberState& peer);
 
   const Layout& layout_;
   const Signer signer_;
   std::uint32_t self_;
+  const std::uint64_t process_;
   Members members_;
   std::map<std::string, std::string> certificates_;  // By name.
   std::vector<std::unique_ptr<Link>> dialled_;

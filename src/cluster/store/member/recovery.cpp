@@ -4,8 +4,24 @@
 
 namespace layercast::inline store {
 
+NameHolder holder_of(const MemberState& member) {
+  return {member.process, has_generation(member) ? member.config->generation : 0};
+}
+
 bool hears_all(const Members& members) {
   return std::ranges::all_of(members, [](const auto& member) { return member.has_value(); });
+}
+
+bool stands_aside(const Members& members, std::uint32_t self) {
+  const NameHolder me = holder_of(*members[self]);
+  std::uint64_t first_heard = 0;
+  for (std::uint32_t index = 0; index < kStores; ++index) {
+    if (index == self || !members[index]) continue;
+    const NameHolder& heard = members[index]->heard[self];
+    if (heard.process != me.process && heard.generation > me.generation) return true;
+    if (first_heard == 0) first_heard = heard.process;
+  }
+  return me.generation == 0 && first_heard != 0 && first_heard != me.process;
 }
 
 std::optional<ClusterConfig> config_to_sign(const Members& members) {

@@ -43,6 +43,15 @@ struct ClusterConfig {
   bool operator==(const ClusterConfig&) const = default;
 };
 
+// A process that runs under a member's name. There may be several, as when a machine that was
+// replaced comes back.
+struct NameHolder {
+  std::uint64_t process = 0;     // 0 for nobody.
+  std::uint64_t generation = 0;  // 0 unless it has one.
+
+  bool operator==(const NameHolder&) const = default;
+};
+
 // What a member tells the others.
 struct MemberState {
   std::uint64_t incarnation = 0;  // A random id.
@@ -57,16 +66,27 @@ struct MemberState {
   std::uint64_t slow_term = 0;
   // Of the other members, as PEM text. A member with a generation has both.
   std::vector<std::string> certificates;
+  // A random id, which outlasts its incarnations.
+  std::uint64_t process = 0;
+  // Whom it hears as each of the other members.
+  std::array<NameHolder, kStores> heard{};
 
   bool operator==(const MemberState&) const = default;
 };
 
 inline bool has_generation(const MemberState& member) { return member.phase > Phase::kWaiting; }
 
+NameHolder holder_of(const MemberState& member);
+
 // By index, as one member sees them, itself included. Empty for one that it cannot hear.
 using Members = std::array<std::optional<MemberState>, kStores>;
 
 bool hears_all(const Members& members);
+
+// Whether a member leaves its name to another process. It does if the others hear one of a later
+// generation than its own. Where neither has any, the first member that hears one of them decides.
+// This only keeps the two from ousting each other: no record's safety rests on it.
+bool stands_aside(const Members& members, std::uint32_t self);
 
 // What a waiting member signs.
 std::optional<ClusterConfig> config_to_sign(const Members& members);

@@ -70,6 +70,22 @@ TEST_F(Registries, ComeRightWhenOneReturnsWithMoreMovesToAnOldAddress) {
   EXPECT_TRUE(learns(fresh, "tower-1", "127.0.0.4"));
 }
 
+TEST_F(Registries, HearOfANodeOnlyOnceItNoLongerStandsAside) {
+  const Participant keeper(cluster, "collector-1");
+  Participant host(cluster, "host-1", "");
+  {
+    const Participant namesake(cluster, "host-1", "127.0.0.2");
+    host.network.stand_aside(true);
+    ASSERT_TRUE(learns(keeper, "host-1", "127.0.0.2"));
+  }
+  ASSERT_TRUE(learns(host, "host-1", "127.0.0.1"));
+  const Node& known = *keeper.directory.layout().find("host-1");
+  const auto has_moved = [&] { return known.latest().address != "127.0.0.2"; };
+  EXPECT_FALSE(cluster.loop.run_until(has_moved, std::chrono::milliseconds(1200)));
+  host.network.stand_aside(false);
+  EXPECT_TRUE(learns(keeper, "host-1", "127.0.0.1"));
+}
+
 TEST_F(Registries, TellANodeWhereItIsIfItsLayoutDoesNot) {
   const Participant keeper(cluster, "collector-1");
   const Participant in_pool(cluster, "host-1", "");

@@ -43,6 +43,22 @@ TEST(PeerLinks, PassOnTheKeyOfAMemberThatIsNotHeard) {
   EXPECT_EQ(third.authorities(), 2);
 }
 
+TEST(PeerLinks, TellWhichProcessTheyHearUnderEachName) {
+  TestCluster cluster;
+  Peer first(cluster, "store-1");
+  Peer third(cluster, "store-3");
+  const auto first_tells_of = [&](std::uint64_t process) {
+    const std::optional<MemberState>& state = third.links.members()[0];
+    const auto tells = [&] { return state && state->heard[1].process == process; };
+    return cluster.loop.run_until(tells, kPatience);
+  };
+  std::optional<Peer> second(std::in_place, cluster, "store-2");
+  ASSERT_NE(second->links.members()[1]->process, 0U);
+  EXPECT_TRUE(first_tells_of(second->links.members()[1]->process));
+  second.reset();
+  EXPECT_TRUE(first_tells_of(0));
+}
+
 TEST(PeerLinks, TakeNoKeyButThatOfOneOfTheClustersMembers) {
   TestCluster cluster;
   const TestCluster other;

@@ -145,6 +145,32 @@ TEST(Recovery, ARestartedMemberJoinsTwoThatAreStillFilling) {
   EXPECT_EQ(config_to_join(members, 2), config);
 }
 
+TEST(Recovery, OfTwoProcessesOfOneNameOneStandsAsideAndNeverBoth) {
+  const auto is_aside = [](NameHolder me, NameHolder by_first, NameHolder by_second) {
+    Members members{MemberState{}, MemberState{},
+                    MemberState{.phase = me.generation > 0 ? Phase::kVoting : Phase::kWaiting,
+                                .config = ClusterConfig{.generation = me.generation},
+                                .process = me.process}};
+    members[0]->heard[2] = by_first;
+    members[1]->heard[2] = by_second;
+    return stands_aside(members, 2);
+  };
+  const NameHolder nobody;
+  for (const auto& [earlier, later] : {std::pair{0U, 0U}, std::pair{0U, 9U}, std::pair{8U, 9U}}) {
+    const NameHolder one{1, earlier};
+    const NameHolder other{2, later};
+    for (const NameHolder& any : {nobody, one, other}) {
+      EXPECT_TRUE(is_aside(one, other, any));
+      EXPECT_FALSE(is_aside(other, other, any));
+      EXPECT_NE(is_aside(one, any, other), is_aside(other, any, other));
+      EXPECT_FALSE(later > 0 && is_aside(other, one, any));
+    }
+    EXPECT_FALSE(is_aside(one, nobody, nobody));
+  }
+  // The others still hear its last incarnation.
+  EXPECT_FALSE(is_aside({1, 0}, {1, 9}, {1, 9}));
+}
+
 TEST(Recovery, EveryLedgerThatHasVotedIsASourceAndTheNewestComesFirst) {
   const auto sources = [](std::uint64_t a, std::uint64_t b, std::uint64_t c) {
     return config_to_sign({MemberState{1, Phase::kWaiting, a}, MemberState{2, Phase::kWaiting, b},
