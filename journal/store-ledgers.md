@@ -178,7 +178,7 @@ under `unsettled/` until the run is deleted.
 - A tower commits the plans that are due in one transaction: up to 100, or 256 kB. If segments come faster than that, it
   skips some, which go `off_air`, unless `plan_ahead` makes up for it. `run` refuses segments of 1 ms that `plan_ahead` does not cover.
 - A commit takes several round trips between the members, so keep them close together. A tower waits at most 1 s for
-  etcd's answer.
+  etcd's answer, or four of its round trips to the members if that is longer.
 - Plans 3 s ahead stay on air with 18% of packets lost. That takes Linux 6.15 or later on members and towers, where the store's
   connections retransmit after 10 ms. A member must also be allowed `pidfd_getfd` on its etcd, which containers may forbid.
   Without it, segments can go off air, which is a [known issue](../docs/known-issues.md).

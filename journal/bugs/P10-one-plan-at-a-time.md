@@ -32,8 +32,8 @@ Timing the first commits and refusing the run was the other proposal. It would r
 
 ## Cost
 
-A tower that loses a race plans the rest of its batch again. After a slow answer from etcd, silent ledgers are waited for longer, up to 5.6 s. A store so distant that a commit takes over 1 s is still out of
-reach. `run` still refuses segments of 1 ms that `plan_ahead` does not cover: we did not try them.
+A tower that loses a race plans the rest of its batch again. After a slow answer from etcd, silent ledgers are waited for longer, up to 5.6 s.
+`run` still refuses segments of 1 ms that `plan_ahead` does not cover: we did not try them.
 
 ## Test
 
@@ -48,7 +48,19 @@ video file takes 650 ms, so a plan takes four segments' time. Its rules and its 
 the air in each of three runs, two of them with four trials on two cores. One slow file a segment was not tried: two towers that each
 air three quarters of the segments could cover for each other. Nor can slow syncs serve, since plans share those too.
 
+## Commits of over 1 s
+
+A later reading showed that these never succeeded, since a tower gave up each attempt after 1 s. A tower already asks each member once a second whether it serves.
+It now times those answers, and gives a request to etcd at least four of the round trips within which a majority answers. Below a round trip of 100 ms nothing changes.
+
+Waiting longer after each timeout was the other way. But a hung member times out too, so every long outage would be followed by a slow return to the air.
+The cost is that a distant tower takes up to four round trips to leave a hung member.
+
+The tests are `StoreClientTest.WaitsBeyondItsLimitForADistantStore` and `LedgerWatch.TimesTheWayToAMajority`.
+
+TO RUN: those two, the first also without the change to `transact`; cases P10, H18, C15 and B103; and a run with 600 ms each way between towers and members alone, before and after.
+
 ## Still open, with no case
 
-- As of c1d3c1c7, by reading, and not reproduced: A commit of over 1 s never succeeds, so a distant store keeps the towers off air.
-- Fix (not tried): Let the wait follow the measured time.
+- By reading, and not reproduced: A fetch gives each read of plans 1 s, so an operator who is further than that from the store gets none. Nor does a tower wait longer for an etcd that is near, but takes over 1 s for every write.
+- Fix (not tried): Time the operator's round trip too.

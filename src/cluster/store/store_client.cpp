@@ -23,6 +23,8 @@ using namespace std::chrono_literals;
 // answers are slow, or a store on a slow machine could never be used.
 constexpr Duration kLeastPatience = 400ms;
 constexpr Duration kMostPatience = 5s;
+// A write goes to a member, on to the leader, and on to a follower. One more is to spare.
+constexpr int kRoundTripsOfARequest = 4;
 constexpr Duration kPauseBetweenRounds = 50ms;
 constexpr Duration kLedgerPatience = 1s;
 // What is written gets this on top: the time that it takes as base64 at 100 kbit/s.
@@ -413,6 +415,9 @@ EtcdGateway::Answer StoreClient::transact(Transaction transaction, Instant deadl
   transaction.absent.push_back(marks);
   transaction.reads.push_back(marks);
   const Duration sending = time_to_send(transaction);
+  const Duration travelling = kRoundTripsOfARequest * round_trip_.load();
+  patience_ = std::max(patience_, std::min(travelling, kMostPatience));
+  deadline = std::max<Instant>(deadline, BootClock::now() + travelling);
   std::array<std::string, kStores> troubles;
   for (std::size_t attempt = 1; BootClock::now() < deadline && !cancelled_; ++attempt) {
     throw_if_cut();

@@ -133,6 +133,10 @@ class StoreClient {
 
   // Any thread may call this. From then on, every request throws instead of trying again.
   void cancel() { cancelled_ = true; }
+  // Any thread may call this too. A request then gets the time that such a distance to the members
+  // takes, however short its `limit`. By itself a client cannot tell a distant member from a hung
+  // one.
+  void set_round_trip(Duration round_trip) { round_trip_.store(round_trip); }
 
  private:
   // For a request that needs no plans.
@@ -175,6 +179,7 @@ class StoreClient {
   PageSize page_size_;
   std::uint64_t generation_ = 0;
   std::atomic<bool> cancelled_ = false;
+  std::atomic<Duration> round_trip_{Duration::zero()};
 };
 
 }  // namespace layercast::inline store

@@ -23,6 +23,9 @@ class RunWatcher {
   // Tells the run whether it is in doubt. Call it at every beat.
   void review(Instant now);
 
+  // As in StoreClient.
+  void set_round_trip(Duration round_trip) { store_.set_round_trip(round_trip); }
+
   // When a member last answered.
   Instant heard_at() const { return heard_at_; }
 

@@ -146,6 +146,9 @@ class Tower : public Role {
   }
 
   void step() {
+    const Duration round_trip = ledgers_.round_trip();
+    watcher_.set_round_trip(round_trip);
+    plans_.set_round_trip(round_trip);
     watcher_.review(BootClock::now());
     run_.hold_over(BootClock::now());
     const std::optional<Duration> next_bundle = transmitter_.advance();

@@ -262,6 +262,16 @@ TEST_F(StoreClientTest, GetsPastAnyPausedMember) {
   }
 }
 
+TEST_F(StoreClientTest, WaitsBeyondItsLimitForADistantStore) {
+  const auto signal_all = [&](int number) {
+    for (const StoreCluster::Member member : {0, 1, 2}) store.signal_etcd(member, number);
+  };
+  client.set_round_trip(kPatience / 4);
+  signal_all(SIGSTOP);
+  const Subscription thaw = store.loop().after(1500ms, [&] { signal_all(SIGCONT); });
+  EXPECT_EQ(store.commit(0, kFirst, 1s), kFirst);
+}
+
 TEST_F(StoreClientTest, WithoutAQuorumNothingIsPromised) {
   store.crash(1);
   store.crash(2);

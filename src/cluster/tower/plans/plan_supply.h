@@ -35,6 +35,9 @@ class PlanSupply {
 
   void begin_run() { progress_ = {}; }
 
+  // As in StoreClient.
+  void set_round_trip(Duration round_trip) { store_.set_round_trip(round_trip); }
+
   // Starts whatever work is due. Call it at every beat.
   void advance();
 
