@@ -61,6 +61,7 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [The lead](lead.md) | Sending the feed ahead of the air, towers' reports, and why datagrams stay |
 | [Store](store.md) | How etcd recovers without trusting a disk |
 | [Ledgers](store-ledgers.md) | Recovering the store from our own records, and not from etcd's files |
+| [Plans without etcd](plans-without-etcd.md) | Why digests of the plans do not let two ledgers commit alone |
 | [Damaged ledgers](ledger-damage.md) | Damage or a newer format, and ledgers that disagree |
 | [Falling behind](falling-behind.md) | Which segment a late tower takes next |
 | [Taking the air](taking-the-air.md) | How a new run finds out that it can start, before it ends the one on air |

@@ -23,7 +23,7 @@ I checked that proof again. It holds for the store, which opens with no other no
 do know: a tower while the segment is still to come, and the hosts' reports afterwards. The tower needs no help, since it airs what its disk has.
 A fetch now [asks the reports](J223-tie-and-the-hosts-word.md), so a tie no longer costs an aired run its verdict. What stays open is a tower that lacks the plan,
 which is off air for that segment. The other tower could settle the tie for it, but only by overwriting a key, and every
-ledger's rules rest on keys being written once. That was not built.
+ledger's rules rest on keys being written once. That was not built. Nor were [digests of all plans](../plans-without-etcd.md), which would settle a tie, but must be made before air time.
 
 Otherwise the cure is to keep the state from arising. Within a generation etcd gives a key one value, so a tie needs a ledger
 that ranks a value under the wrong generation. A crash during a join did that, and no longer does: see

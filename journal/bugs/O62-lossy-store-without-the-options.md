@@ -19,6 +19,8 @@ That of B103: etcd's sockets keep the kernel's timer of 200 ms. So they should o
 None was tried, for lack of time. What is left to try is to carry etcd's traffic over sockets that the member opens itself, which needs no `pidfd_getfd`. That would not
 give an older kernel the short timer.
 
+Planning further ahead than `plan_ahead`, and committing to the ledgers alone, were [weighed and found unsound](../plans-without-etcd.md).
+
 ## Cost
 
 A `plan_ahead` of 6 s avoided it, and so did the default.

@@ -56,7 +56,9 @@ A third look at these two built neither. It found by reasoning, not by trial:
 - Resuming the same voter is safe only if etcd has written each vote and entry to its files before it answers. We run it with `--unsafe-no-fsync`,
   for which etcd promises nothing of the kind. A voter that forgot one could help to commit a second plan.
 
-Today's wait costs air time and never a plan. Either cure could cost a plan if it had a flaw, and there was no time to put one through the storm tests.
+[Committing the plans' digests with the run](../plans-without-etcd.md) would leave no second plan to fear. But the two histories also hold for the key that stops a run, so that was not built either.
+
+Today's wait costs air time and never a plan. Any of these cures could cost a plan if it had a flaw, and there was no time to put one through the storm tests.
 
 So `run` now says that the store needs all three, after it names those that are out of reach. Starting the missing node
 anywhere, even on an empty directory, ends the wait.
