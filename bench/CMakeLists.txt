@@ -19,6 +19,7 @@ target_sources(planner_survey PRIVATE
   ../tests/core/planner/audit.cpp ../tests/core/planner/plain_search.cpp ../tests/core/planner/untuned_scenario.cpp)
 target_include_directories(planner_survey PRIVATE ../tests)
 layercast_bench(synthetic_run layercast::results layercast::planner CLI11::CLI11)
+layercast_bench(stock_cluster layercast::store layercast::planner CLI11::CLI11)
 
 layercast_bench(collector_bench layercast::collector CLI11::CLI11)
 target_include_directories(collector_bench PRIVATE ../tests)

@@ -55,6 +55,16 @@ options, on four cores. Builds and tests shared those, above all with the larger
 
 The larger took 1.9 GB, since the verdict reads all readings at once before it packs them.
 
+`bench/stock_cluster.cpp` repeats that on a real store too, so that `report --cluster` can begin with no directory. With default options it copied all 10,714,593 reports
+of 991 hosts and 5,400 segments, and all plans, in 216 s. The run was `kept` and collected. Each collector's file had 557 MB, and its offer 60 kB.
+
+Cachegrind counted the operator's work, for 10 hosts with every reading late. The collectors' work was not counted.
+
+| Segments | An offer | Instructions to fetch and judge | To judge alone |
+|---|---|---|---|
+| 540 | 673 bytes | 1.97 billion | 0.34 billion |
+| 5,400 | 673 bytes | 7.96 billion | 3.17 billion |
+
 ## Cost
 
 A format. Why readings came late on the 1,000 machines is still not traced, and the fix was not run there.
