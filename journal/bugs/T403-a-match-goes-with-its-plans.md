@@ -21,5 +21,6 @@ That takes as long as the towers' planning did, and needs the run's video. Case 
 
 ## Test
 `StoreClientTest.ARunOutlastsItsPlans`, and the model in `kept_runs_test.cpp`.
+`collection_test.cpp` holds a real store and real collectors against a model, through seeded runs, fetches, stops, goodbyes, late reports, write-offs, backups and restores.
 
 This cured the planted bug `next-run-deletes-plans`, so CI failed at 773f661b. That patch now hides its deletion too.
