@@ -33,7 +33,7 @@ each first. Where a fix left something over, the end of its file says what.
 - [KA20](bugs/KA20-failure-after-the-trial.md): A failure between a run's trial and its air time costs two runs
 - [KA21](bugs/KA21-planning-looks-hung.md): Planning can take many minutes
 - Left over from [P6](bugs/P6-time-lost.md),
-  [P10](bugs/P10-one-plan-at-a-time.md), [S552](bugs/S552-status-gives-up-on-a-large-cluster.md)
+  [S552](bugs/S552-status-gives-up-on-a-large-cluster.md)
 
 ## Security
 

@@ -43,8 +43,10 @@ struct Fate {
   bool plans_dropped = false;
 };
 
-Fate fate_of(const RunSettings& settings, const ClusterDirectory& cluster) {
+Fate fate_of(const RunSettings& settings, const ClusterDirectory& cluster,
+             Duration round_trip = {}) {
   StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
+  store.set_round_trip(round_trip);
   try {
     const std::vector<KeptRun> runs = store.runs(kShortWait);
     const auto run = std::ranges::find(runs, settings.id, &KeptRun::id);
@@ -173,7 +175,7 @@ class ReportCommand : public Command {
     const RunningCluster cluster(*cluster_);
     const Copy copy = fetch(run, cluster, wait_for(run, cluster), progress_line());
     if (copy.offered && copy.plans < run.settings().scenario.segments &&
-        fate_of(run.settings(), cluster).plans_dropped) {
+        fate_of(run.settings(), cluster, copy.round_trip).plans_dropped) {
       plan_again(run, progress_line());
     }
     if (!write_offs.empty()) run.write_off(write_offs);

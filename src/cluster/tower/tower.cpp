@@ -11,7 +11,7 @@
 #include "cluster/feed/protocol/known_run.h"
 #include "cluster/feed/time_links.h"
 #include "cluster/feed/timing.h"
-#include "cluster/tower/ledger_watch.h"
+#include "cluster/store/ledger_watch.h"
 #include "cluster/tower/plans/plan_supply.h"
 #include "cluster/tower/run_watcher.h"
 #include "cluster/tower/transmitter.h"
@@ -40,7 +40,7 @@ class Tower : public Role {
         settings_(context),
         rolls_(context.network, context.layout, std::bind_front(&Tower::note_roll, this)),
         watcher_(context, run_, time_links_),
-        ledgers_(context) {
+        ledgers_(context.loop, context.network, context.layout) {
     server_.set_supply(Supply::kDirect);
     plans_.restore();
     restored_ = run_.id();

@@ -136,6 +136,7 @@ std::optional<std::string> note_copy(const RunDirectory& run, const Copy& copy,
 
   const RunId id = run.settings().id;
   StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
+  store.set_round_trip(copy.round_trip);
   const std::vector<KeptRun> runs = store.runs(kDeclaring);
   const auto stored = std::ranges::find(runs, id, &KeptRun::id);
   const bool is_stored = stored != runs.end();
@@ -188,6 +189,7 @@ Collection::Collection(Loop& loop, Network& network, const ClusterDirectory& clu
     : loop_(loop),
       run_(run),
       mirror_(loop, network, cluster.layout(), run.settings().id, run.outcomes_file()),
+      ledgers_(loop, network, cluster.layout()),
       store_(cluster.layout(), cluster.keys_of(kOperator)),
       uncopied_({0, run.settings().scenario.segments}),
       worker_(loop),
@@ -221,6 +223,7 @@ void Collection::copy_page(std::uint64_t first_segment) {
     store_answered_ = true;
     return;
   }
+  store_.set_round_trip(ledgers_.round_trip());
   const Range wanted = rest.ranges().front();
   const auto copied = std::make_shared<std::optional<RangeSet>>();
   const auto copy = [this, wanted, copied] {
@@ -259,6 +262,7 @@ Copy Collection::finish(Instant due, Duration limit, const StopRequest& stop,
   await_plans(stop);
   if (!copying_ && !plans_damaged_ && mirror_.is_open()) settle_rivals();
   copy.plans = run_.settings().scenario.segments - uncopied_.count();
+  copy.round_trip = ledgers_.round_trip();
   return stop.made() ? Copy() : copy;
 }
 

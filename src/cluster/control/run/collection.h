@@ -7,6 +7,7 @@
 #include "cluster/collector/mirror.h"
 #include "cluster/control/stop_request.h"
 #include "cluster/net/worker.h"
+#include "cluster/store/ledger_watch.h"
 #include "cluster/store/store_client.h"
 #include "core/base/progress.h"
 #include "results/storage/run_directory.h"
@@ -24,6 +25,8 @@ struct Copy {
   // A collector has some of it.
   bool offered = false;
   std::uint64_t plans = 0;
+  // To the store, for whoever asks it next. 0 if the copy was made before that was known.
+  Duration round_trip{};
 };
 
 // Copies a run's reports from the collectors, and its plans from the store, into its directory.
@@ -63,6 +66,7 @@ class Collection {
   Loop& loop_;
   RunDirectory& run_;
   Mirror mirror_;
+  LedgerWatch ledgers_;
   StoreClient store_;           // The worker's alone.
   bool plans_damaged_ = false;  // So is this.
   std::vector<Plan> rivals_;    // And this.

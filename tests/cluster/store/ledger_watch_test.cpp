@@ -1,4 +1,4 @@
-#include "cluster/tower/ledger_watch.h"
+#include "cluster/store/ledger_watch.h"
 
 #include <gtest/gtest.h>
 
@@ -29,7 +29,7 @@ TEST(LedgerWatch, TimesTheWayToAMajority) {
   DelayedMember first(cluster, "store-1", Duration::zero());
   std::optional<DelayedMember> second(std::in_place, cluster, "store-2", kFar);
   TestNode asker(cluster, "tower-1");
-  LedgerWatch watch(asker.context);
+  LedgerWatch watch(cluster.loop, asker.network, cluster.layout());
   const auto knows_none = [&] { return watch.round_trip() == Duration::zero(); };
   ASSERT_TRUE(cluster.loop.run_until([&] { return !knows_none(); }, kPatience));
   EXPECT_GT(watch.round_trip(), kFar / 2);

@@ -1,4 +1,4 @@
-#include "cluster/tower/ledger_watch.h"
+#include "cluster/store/ledger_watch.h"
 
 #include <algorithm>
 #include <vector>
@@ -6,17 +6,17 @@
 #include "cluster/feed/timing.h"
 #include "cluster/store/messages.h"
 
-namespace layercast::inline tower {
+namespace layercast::inline store {
 
-LedgerWatch::LedgerWatch(const NodeContext& context) {
-  for (const Node& node : context.layout.with_role(RoleKind::kStore)) {
+LedgerWatch::LedgerWatch(Loop& loop, Network& network, const Layout& layout) {
+  for (const Node& node : layout.with_role(RoleKind::kStore)) {
     Member& member = members_.at(node.index);
     const auto ask = [&member] {
       member.next_question.reset();
       member.asked_at = BootClock::now();
       member.link->send(serialize(LedgerRequest{.number = 1}));
     };
-    const auto hear = [&member, &loop = context.loop, ask](std::string_view message) {
+    const auto hear = [&member, &loop, ask](std::string_view message) {
       const std::optional<LedgerReply> reply = parse_ledger_reply(message);
       member.serves = reply && reply->synced;
       member.last_trips[0] = member.last_trips[1];
@@ -27,8 +27,8 @@ LedgerWatch::LedgerWatch(const NodeContext& context) {
       member.serves = false;
       member.last_trips = {};
     };
-    member.link = context.network.dial(node, kLedgerService,
-                                       {.opened = ask, .received = hear, .closed = forget});
+    member.link =
+        network.dial(node, kLedgerService, {.opened = ask, .received = hear, .closed = forget});
   }
 }
 
@@ -46,4 +46,4 @@ Duration LedgerWatch::round_trip() const {
   return trips.size() > kStores / 2 ? trips[kStores / 2] : Duration::zero();
 }
 
-}  // namespace layercast::inline tower
+}  // namespace layercast::inline store

@@ -1,16 +1,17 @@
-// Whether a tower could have a plan confirmed. One member can answer a read, but that takes two.
+// Whether a client could have a record confirmed, which takes two members, and how far off those
+// are.
 #pragma once
 
 #include <array>
 #include <memory>
 
-#include "cluster/node/role.h"
+#include "cluster/net/network.h"
 
-namespace layercast::inline tower {
+namespace layercast::inline store {
 
 class LedgerWatch {
  public:
-  explicit LedgerWatch(const NodeContext& context);
+  LedgerWatch(Loop& loop, Network& network, const Layout& layout);
   LedgerWatch(const LedgerWatch&) = delete;
   LedgerWatch& operator=(const LedgerWatch&) = delete;
 
@@ -32,4 +33,4 @@ class LedgerWatch {
   std::array<Member, kStores> members_;
 };
 
-}  // namespace layercast::inline tower
+}  // namespace layercast::inline store
