@@ -26,6 +26,10 @@ std::string saved_prefix(std::uint64_t serial) { return fmt::format("saved/{:020
 
 std::string plans_prefix(RunId run) { return fmt::format("plans/{:016x}/", run); }
 
+std::string plan_key(RunId run, std::uint64_t segment) {
+  return fmt::format("{}{:010}", plans_prefix(run), segment);
+}
+
 std::uint64_t serial_in(const std::string& key) {
   return std::stoull(key.substr(key.find('/') + 1));
 }

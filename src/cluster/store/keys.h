@@ -15,6 +15,7 @@ inline KeyRange settings_keys() { return with_prefix("settings/"); }
 std::string settings_prefix(std::uint64_t serial);
 std::string saved_prefix(std::uint64_t serial);
 std::string plans_prefix(RunId run);
+std::string plan_key(RunId run, std::uint64_t segment);
 // Of a key that has one.
 std::uint64_t serial_in(const std::string& key);
 

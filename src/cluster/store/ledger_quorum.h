@@ -17,6 +17,10 @@ class LedgerQuorum {
   // Whether two members say, within `limit`, that they have synced exactly these records.
   bool confirm(const Records& records, Duration limit);
 
+  // Has that member pass the transaction on to its etcd: see member/relay.h. Throws EtcdFailure if
+  // either refuses or is silent for `patience`, and at once if only other members are within reach.
+  Transaction::Answer relay(std::size_t index, const Transaction& transaction, Duration patience);
+
  private:
   struct Member {
     Node node;  // As of the last dial().
@@ -26,12 +30,15 @@ class LedgerQuorum {
   };
 
   void dial(Member& member, const Node& node);
+  void begin(LedgerRequest request, const Member* only_to = nullptr);
   void ask(Member& member) const;
   void hear(Member& member, std::string_view message);
 
   Loop loop_;
   Network network_;
   LedgerRequest request_;
+  const Member* only_to_ = nullptr;
+  std::optional<LedgerReply> reply_;  // From that one.
   std::array<Member, kStores> members_;
 };
 

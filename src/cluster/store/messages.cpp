@@ -4,13 +4,87 @@
 
 #include "cluster/store/store.pb.h"
 #include "core/base/error.h"
+#include "results/format/compression.h"
 
 namespace layercast::inline store {
 namespace {
 
 constexpr unsigned kRunFormat = 1;
 
+using WireRecords = google::protobuf::RepeatedPtrField<wire::StoreRecord>;
+using WireRanges = google::protobuf::RepeatedPtrField<wire::StoreTransaction::KeyRange>;
+
+void to_wire(const Records& records, WireRecords& out) {
+  for (const auto& [key, value] : records) {
+    wire::StoreRecord& record = *out.Add();
+    record.set_key(key);
+    record.set_value(value);
+  }
+}
+
+Records from_wire(const WireRecords& in) {
+  Records records;
+  for (const wire::StoreRecord& record : in) records[record.key()] = record.value();
+  return records;
+}
+
+void to_wire(const std::vector<KeyRange>& ranges, WireRanges& out) {
+  for (const auto& [begin, end] : ranges) {
+    wire::StoreTransaction::KeyRange& range = *out.Add();
+    range.set_begin(begin);
+    range.set_end(end);
+  }
+}
+
+std::vector<KeyRange> from_wire(const WireRanges& in) {
+  std::vector<KeyRange> ranges;
+  for (const auto& range : in) ranges.push_back({range.begin(), range.end()});
+  return ranges;
+}
+
+void to_wire(const Transaction& transaction, wire::StoreTransaction& out) {
+  ensure(transaction.unchanged.empty() && transaction.read_limit == 0 &&
+         !transaction.last_keys_only && !transaction.local);
+  to_wire(transaction.absent, *out.mutable_absent());
+  for (const std::string& key : transaction.present) out.add_present(key);
+  to_wire(transaction.puts, *out.mutable_puts());
+  to_wire(transaction.deletes, *out.mutable_deletes());
+  to_wire(transaction.reads, *out.mutable_reads());
+  to_wire(transaction.reads_if_refused, *out.mutable_reads_if_refused());
+}
+
+Transaction from_wire(const wire::StoreTransaction& in) {
+  return {.absent = from_wire(in.absent()),
+          .present = {in.present().begin(), in.present().end()},
+          .puts = from_wire(in.puts()),
+          .deletes = from_wire(in.deletes()),
+          .reads = from_wire(in.reads()),
+          .reads_if_refused = from_wire(in.reads_if_refused())};
+}
+
+void to_wire(const Transaction::Answer& answer, wire::StoreTransaction::Answer& out) {
+  out.set_written(answer.written);
+  out.set_revision(answer.revision);
+  to_wire(answer.records, *out.mutable_records());
+  out.mutable_counts()->Add(answer.counts.begin(), answer.counts.end());
+}
+
+Transaction::Answer from_wire(const wire::StoreTransaction::Answer& in) {
+  return {.written = in.written(),
+          .revision = in.revision(),
+          .records = from_wire(in.records()),
+          .counts = {in.counts().begin(), in.counts().end()}};
+}
+
 }  // namespace
+
+std::optional<Plan> plan_in(std::string_view value) {
+  try {
+    return parse_plan(decompress(value, "the stored plan"));
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
 
 std::string serialize(const RunHeader& run) {
   wire::StoredRun message;
@@ -107,13 +181,17 @@ std::string serialize(const LedgerRequest& request) {
     record.set_key(key);
     record.set_digest(digest);
   }
+  if (request.transaction) to_wire(*request.transaction, *message.mutable_transaction());
+  message.set_patience_us(request.patience / std::chrono::microseconds(1));
   return message.SerializeAsString();
 }
 
 std::optional<LedgerRequest> parse_ledger_request(std::string_view bytes) {
   wire::LedgerRequest message;
   if (!message.ParseFromArray(bytes.data(), bytes.size())) return std::nullopt;
-  LedgerRequest request{.number = message.number()};
+  LedgerRequest request{.number = message.number(),
+                        .patience = std::chrono::microseconds(message.patience_us())};
+  if (message.has_transaction()) request.transaction = from_wire(message.transaction());
   for (const auto& record : message.records()) request.records[record.key()] = record.digest();
   return request;
 }
@@ -122,13 +200,18 @@ std::string serialize(const LedgerReply& reply) {
   wire::LedgerReply message;
   message.set_number(reply.number);
   message.set_synced(reply.synced);
+  if (reply.answer) to_wire(*reply.answer, *message.mutable_answer());
+  message.set_failure(reply.failure);
   return message.SerializeAsString();
 }
 
 std::optional<LedgerReply> parse_ledger_reply(std::string_view bytes) {
   wire::LedgerReply message;
   if (!message.ParseFromArray(bytes.data(), bytes.size())) return std::nullopt;
-  return LedgerReply{message.number(), message.synced()};
+  LedgerReply reply{
+      .number = message.number(), .synced = message.synced(), .failure = message.failure()};
+  if (message.has_answer()) reply.answer = from_wire(message.answer());
+  return reply;
 }
 
 }  // namespace layercast::inline store

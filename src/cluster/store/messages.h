@@ -10,6 +10,7 @@
 #include "cluster/store/member/recovery.h"
 #include "cluster/store/records.h"
 #include "core/coding/plan.h"
+#include "os/clock.h"
 
 namespace layercast::inline store {
 
@@ -24,11 +25,17 @@ struct RunHeader {
 struct LedgerRequest {
   std::uint64_t number = 0;
   Digests records;
+  // Or else this, for the member's etcd. Only the fields that a tower needs are sent.
+  std::optional<Transaction> transaction;
+  Duration patience{};
 };
 
 struct LedgerReply {
   std::uint64_t number = 0;
   bool synced = false;
+  // To a transaction, one of these.
+  std::optional<Transaction::Answer> answer;
+  std::string failure;
 };
 
 std::string serialize(const RunHeader& run);
@@ -42,6 +49,9 @@ RunHeader parse_stored_run(std::string_view bytes);
 
 // Throws DamagedFile.
 Claims parse_claims(std::string_view bytes);
+
+// Nothing unless the value is a plan as the store holds it.
+std::optional<Plan> plan_in(std::string_view value);
 
 // Nothing unless the bytes are such a message.
 std::optional<MemberState> parse_member_state(std::string_view bytes);

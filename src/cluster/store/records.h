@@ -67,6 +67,14 @@ inline KeyRange client_keys() { return {"plans/", "\x7f"}; }
 // `unchanged` was written after its revision. The reads follow either way. With any write in it, a
 // transaction goes through the log and is never stale.
 struct Transaction {
+  struct Answer {
+    bool written = false;
+    std::uint64_t revision = 0;
+    Records records;  // Of all the reads.
+    // For each read, the keys in its range, whatever the limit.
+    std::vector<std::uint64_t> counts;
+  };
+
   std::vector<KeyRange> absent;
   std::vector<std::string> present;
   std::vector<std::pair<KeyRange, std::uint64_t>> unchanged;

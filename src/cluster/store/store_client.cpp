@@ -36,10 +36,6 @@ std::string piece_key(std::uint64_t serial, std::uint32_t piece) {
   return fmt::format("{}{:06}", settings_prefix(serial), piece);
 }
 
-std::string plan_key(RunId run, std::uint64_t segment) {
-  return fmt::format("{}{:010}", plans_prefix(run), segment);
-}
-
 KeyRange runs_after(std::uint64_t serial) { return {key_after(run_key(serial)), run_keys().end}; }
 
 constexpr std::string_view kCopied = "-copied";
@@ -80,16 +76,6 @@ std::vector<KeptRun> runs_in(const Records& records) {
     runs.back().blank = header.blank;
   }
   return runs;
-}
-
-// A tie may come of damage, so the value may be anything.
-void add_if_plan_of(std::uint64_t segment, const std::string& value, std::vector<Plan>& plans) {
-  try {
-    Plan plan = parse_plan(decompress(value, "the stored plan"));
-    if (plan.segment == segment) plans.push_back(std::move(plan));
-  } catch (const Error&) {
-    return;
-  }
 }
 
 Duration time_to_send(const Transaction& transaction) {
@@ -352,7 +338,9 @@ PlanPage StoreClient::plans(RunId run, Range segments, Duration limit) {
     if (value == kUndecided) {
       for (const auto& [copy, rival] :
            transact_durably({.reads = {unsettled_keys_of(key)}}, limit)) {
-        add_if_plan_of(last_number_in(key), rival, page.rivals);
+        // A tie may come of damage, so the value may be anything.
+        std::optional<Plan> plan = plan_in(rival);
+        if (plan && plan->segment == last_number_in(key)) page.rivals.push_back(std::move(*plan));
       }
       continue;
     }
@@ -375,6 +363,8 @@ Records StoreClient::create(std::uint64_t serial, Records records, Duration limi
 
 Records StoreClient::transact_durably(const Transaction& transaction, Duration limit,
                                       const KeyRange& marks) {
+  // The ledgers take a request too, and each of the two may begin with a handshake.
+  limit = std::max(limit, 4 * time_to_travel());
   const Instant deadline = BootClock::now() + limit + time_to_send(transaction);
   // What no ledger took may be gone with its generation, so etcd is asked again.
   do {
@@ -396,6 +386,8 @@ void StoreClient::note_write(Duration took, Duration sending) {
   if (std::exchange(held_up_, held_up) && held_up) next_member();
 }
 
+Duration StoreClient::time_to_travel() const { return kRoundTripsOfARequest * round_trip_.load(); }
+
 void StoreClient::next_member() {
   current_ = (current_ + 1) % members_.size();
   held_up_ = false;
@@ -408,6 +400,12 @@ void StoreClient::throw_if_cut() const {
   }
 }
 
+EtcdGateway::Answer StoreClient::ask(const Transaction& transaction, Duration patience) {
+  if (own_network_ != nullptr) return ledgers_.relay(current_, transaction, patience);
+  members_[current_].set_patience(patience);
+  return members_[current_].transact(transaction);
+}
+
 EtcdGateway::Answer StoreClient::transact(Transaction transaction, Instant deadline,
                                           const KeyRange& marks) {
   transaction.present.emplace_back(kOpenKey);
@@ -415,24 +413,22 @@ EtcdGateway::Answer StoreClient::transact(Transaction transaction, Instant deadl
   transaction.absent.push_back(marks);
   transaction.reads.push_back(marks);
   const Duration sending = time_to_send(transaction);
-  const Duration travelling = kRoundTripsOfARequest * round_trip_.load();
+  const Duration travelling = time_to_travel();
   patience_ = std::max(patience_, std::min(travelling, kMostPatience));
   deadline = std::max<Instant>(deadline, BootClock::now() + travelling);
   std::array<std::string, kStores> troubles;
   for (std::size_t attempt = 1; BootClock::now() < deadline && !cancelled_; ++attempt) {
     throw_if_cut();
-    EtcdGateway& member = members_[current_];
     Instant start = BootClock::now();
     try {
       // A large write waits long for a member that cannot commit, and a small read does not.
       if (untried_ && !transaction.puts.empty()) {
-        member.set_patience(std::clamp<Duration>(deadline - start, 1ms, patience_));
-        member.count(only(kOpenKey));
+        ask({.reads = {only(kOpenKey)}}, std::clamp<Duration>(deadline - start, 1ms, patience_));
         deadline += BootClock::now() - start;
         start = BootClock::now();
       }
-      member.set_patience(std::clamp<Duration>(deadline - start, 1ms, patience_ + sending));
-      EtcdGateway::Answer answer = member.transact(transaction);
+      EtcdGateway::Answer answer =
+          ask(transaction, std::clamp<Duration>(deadline - start, 1ms, patience_ + sending));
       untried_ = false;
       patience_ =
           std::clamp<Duration>(2 * (BootClock::now() - start), kLeastPatience, kMostPatience);
@@ -444,7 +440,7 @@ EtcdGateway::Answer StoreClient::transact(Transaction transaction, Instant deadl
         if (!transaction.puts.empty()) note_write(BootClock::now() - start, sending);
         return answer;
       }
-      troubles[current_] = "; " + member.member().name() + ": " + *closed;
+      troubles[current_] = "; " + members_[current_].member().name() + ": " + *closed;
     } catch (const EtcdFailure& failure) {
       // An attempt that the deadline cut short says less than an earlier one.
       if (troubles[current_].empty() || start + patience_ <= deadline) {

@@ -78,7 +78,8 @@ std::size_t stored_size(const Plan& plan);
 
 class StoreClient {
  public:
-  // While `own_network` is cut, so is this client.
+  // A tower gives its `own_network`. While that is cut, so is this client. It reaches etcd through
+  // the members, which pass on only commits, and reads that may be stale: see member/relay.h.
   StoreClient(const Layout& layout, const Keys& keys, const Network* own_network = nullptr);
 
   // Makes this the cluster's run, in place of any earlier one. Returns it with its serial, which
@@ -142,6 +143,8 @@ class StoreClient {
   // For a request that needs no plans.
   static KeyRange no_marks() { return only(unfilled_keys().begin); }
 
+  // One attempt, on the current member. Throws EtcdFailure.
+  EtcdGateway::Answer ask(const Transaction& transaction, Duration patience);
   // Tries until a member of an open generation answers, and none of `marks` is left there.
   EtcdGateway::Answer transact(Transaction transaction, Instant deadline,
                                const KeyRange& marks = no_marks());
@@ -164,6 +167,7 @@ class StoreClient {
 
   // Turns to the next member if this one holds up write after write.
   void note_write(Duration took, Duration sending);
+  Duration time_to_travel() const;  // For one request.
   void next_member();
   void throw_if_cut() const;
 

@@ -434,15 +434,23 @@ def test_silent_connections_take_no_node_out():
 
 @fault_case("M502")
 def test_a_machines_name_gives_no_rights():
-    """A host's or collector's keys must not open the store, although a tower's machine has its
-    name.
+    """A host's, collector's or tower's keys must not open the store, although a member's machine
+    has its name.
     """
-    MACHINES = {"tower-1": "host-1", "tower-2": "collector-1"}
+    OWNERS = "host-1", "collector-1", "tower-1"
+
+    def trial(owner):
+        cluster = Cluster(
+            1, home=TMP / owner, place=lambda n: owner if n in STORES else "127.0.0.2"
+        )
+        cluster.start(*STORES)
+        need(wait_for(lambda: all("voting" in cluster.log(n) for n in STORES), 60), "no store")
+        granted, to_a_member = granted_to(cluster, owner), granted_to(cluster, STORES[1])
+        cluster.kill()
+        print(f"{owner} got {granted}; a member passes: {bool(to_a_member)}")
+        return to_a_member and not granted
 
     enter_namespaces()
-    cluster = (
-        Cluster(1, place=lambda name: MACHINES.get(name, "127.0.0.1")).start(*STORES).serving()
-    )
-    granted = {owner: granted_to(cluster, owner) for owner in MACHINES.values()}
-    towers_pass = all(granted_to(cluster, tower) for tower in MACHINES)
-    conclude(towers_pass and not any(granted.values()), f"{granted}; towers pass: {towers_pass}")
+    names = write("hosts", [f"127.0.0.1 localhost {' '.join(OWNERS)}"])
+    subprocess.run(["mount", "--bind", names, "/etc/hosts"], check=True)
+    conclude(all(map(trial, OWNERS)), "each had the members' machine named after it")

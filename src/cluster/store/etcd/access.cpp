@@ -12,10 +12,6 @@
 namespace layercast::inline store {
 namespace {
 
-bool is_client(const Node& node) {
-  return node.role == RoleKind::kStore || node.role == RoleKind::kTower;
-}
-
 // A rule for a host name holds for its subdomains too, in any case of letters.
 std::string last_label(const Node& node) {
   const std::string name = canonical_address(node.address);
@@ -33,16 +29,15 @@ std::vector<std::string> host_names_of_members(const Layout& layout) {
   return names;
 }
 
-// A tower may have moved since `init`, so this names whom to keep out: the collectors, and every
-// host that the cluster can ever have had.
+// A member may have moved since `init`, so this names whom to keep out: the towers, the collectors,
+// and every host that the cluster can ever have had.
 std::vector<std::string> host_names_of_no_client(const Layout& layout) {
   std::set<std::string> needed;
-  for (const Node& node : layout.nodes) {
-    if (is_client(node)) needed.insert(last_label(node));
-  }
+  for (const Node& node : layout.with_role(RoleKind::kStore)) needed.insert(last_label(node));
   std::vector<std::string> names;
   for (const auto& [role, most] :
-       {std::pair{RoleKind::kHost, kMaxHosts}, std::pair{RoleKind::kCollector, kCollectors}}) {
+       {std::pair{RoleKind::kTower, kTowers}, std::pair{RoleKind::kHost, kMaxHosts},
+        std::pair{RoleKind::kCollector, kCollectors}}) {
     for (Node node{role}; node.index < most; ++node.index) {
       if (!needed.contains(node.name())) names.push_back(node.name());
     }
@@ -59,8 +54,7 @@ std::string authority_for_clients(const Layout& layout, const Keys& own) {
     return narrow_authority(own.authority, NameRule::kAllButHostNames,
                             host_names_of_no_client(layout));
   }
-  const std::array marks{mark_of(RoleKind::kStore), mark_of(RoleKind::kTower),
-                         role_mark(kOperator)};
+  const std::array marks{mark_of(RoleKind::kStore), role_mark(kOperator)};
   return narrow_authority(own.authority, NameRule::kOnlyRoleMarks, marks);
 }
 
@@ -74,9 +68,9 @@ std::string authority_for_peers(const Layout& layout, const Keys& own) {
 
 void refuse_ambiguous_keys(const Layout& layout, const Keys& own) {
   if (has_role_mark(own.certificate)) return;
-  for (const Node& node : layout.nodes) {
-    const Node* namesake = is_client(node) ? layout.find(last_label(node)) : nullptr;
-    if (namesake == nullptr || namesake->role <= node.role ||
+  for (const Node& node : layout.with_role(RoleKind::kStore)) {
+    const Node* namesake = layout.find(last_label(node));
+    if (namesake == nullptr || namesake->role == node.role ||
         machine_at(namesake->address) == machine_at(node.address)) {
       continue;
     }

@@ -30,13 +30,7 @@ bool is_held_up(Duration request, Duration round_trip);
 
 class EtcdGateway {
  public:
-  struct Answer {
-    bool written = false;
-    std::uint64_t revision = 0;
-    Records records;  // Of all the reads.
-    // For each read, the keys in its range, whatever the limit.
-    std::vector<std::uint64_t> counts;
-  };
+  using Answer = Transaction::Answer;
 
   struct Status {
     MemberId id = 0;

@@ -10,6 +10,7 @@ Counter& refused_store_links(Metrics& metrics) {
 
 LedgerService::LedgerService(const NodeContext& context, Sync sync)
     : sync_(std::move(sync)),
+      relay_(context),
       service_(context.network.serve(kLedgerService, [this, &context](std::unique_ptr<Link> link) {
         const Node* node = context.layout.find(link->peer());
         const bool is_tower = node != nullptr && node->role == RoleKind::kTower;
@@ -21,11 +22,17 @@ LedgerService::LedgerService(const NodeContext& context, Sync sync)
 
 void LedgerService::admit(const std::shared_ptr<Link>& link) {
   const auto received = [this, client = std::weak_ptr(link)](std::string_view message) {
-    const std::optional<LedgerRequest> request = parse_ledger_request(message);
+    std::optional<LedgerRequest> request = parse_ledger_request(message);
     if (!request) return;
-    sync_(request->records, [client, number = request->number](bool synced) {
-      if (const auto open = client.lock()) open->send(serialize(LedgerReply{number, synced}));
-    });
+    const auto send = [client, number = request->number](LedgerReply reply) {
+      reply.number = number;
+      if (const auto open = client.lock()) open->send(serialize(reply));
+    };
+    if (request->transaction) {
+      relay_.pass_on(std::move(*request->transaction), request->patience, send);
+    } else {
+      sync_(request->records, [send](bool synced) { send({.synced = synced}); });
+    }
   };
   link->retransmit_eagerly();
   const auto place = clients_.insert(clients_.end(), link);

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "cluster/node/role.h"
+#include "cluster/store/member/relay.h"
 #include "cluster/store/records.h"
 
 namespace layercast::inline store {
@@ -24,6 +25,7 @@ class LedgerService {
   void admit(const std::shared_ptr<Link>& link);
 
   Sync sync_;
+  Relay relay_;
   std::list<std::shared_ptr<Link>> clients_;
   Subscription service_;
 };

@@ -62,7 +62,7 @@ TEST(EtcdAccess, GoesByRoleWhateverTheMachinesAreCalled) {
     const auto cluster = ClusterDirectory::create(folder.path(), layout);
     const Keys own = cluster.keys_of("store-2");
     EXPECT_THAT(admitted(cluster, authority_for_clients(layout, own)),
-                ElementsAre(kOperator, "store-1", "tower-1"));
+                ElementsAre(kOperator, "store-1"));
     EXPECT_THAT(admitted(cluster, authority_for_peers(layout, own)), ElementsAre("store-1"));
     EXPECT_NO_THROW(refuse_ambiguous_keys(layout, own));
   }
@@ -70,9 +70,10 @@ TEST(EtcdAccess, GoesByRoleWhateverTheMachinesAreCalled) {
 
 TEST(EtcdAccess, KeysThatStateNoRoleAreRefusedOnlyWhereANameWouldLetAnotherMachineIn) {
   const Keys unmarked;
-  EXPECT_THROW(refuse_ambiguous_keys(with_machines("s", "Host-1", "h"), unmarked), BadInput);
+  EXPECT_THROW(refuse_ambiguous_keys(with_machines("Host-1", "t", "h"), unmarked), BadInput);
+  EXPECT_NO_THROW(refuse_ambiguous_keys(with_machines("s", "Host-1", "h"), unmarked));
   EXPECT_THROW(refuse_ambiguous_keys(with_machines("tower-1", "t", "h"), unmarked), BadInput);
-  EXPECT_NO_THROW(refuse_ambiguous_keys(with_machines("s", "host-1", "host-1"), unmarked));
+  EXPECT_NO_THROW(refuse_ambiguous_keys(with_machines("host-1", "t", "host-1"), unmarked));
   EXPECT_NO_THROW(refuse_ambiguous_keys(with_machines("store-1", "tower-1", "host-1"), unmarked));
 }
 
