@@ -1,24 +1,26 @@
-# V80: With `shed_peaks`, the library's `cut_to_fit` leaves a foreseen peak whole, and `encode` then sheds a promised layer
+# V80: With `shed_peaks`, `cut_to_fit` leaves a foreseen peak uncut
 
-Status: open
+Status: fixed
 Found by: an independent tester, a model.
 
 ## How it showed
 
-25,000 and 320,000 bytes came back uncut, and one of two promised layers was sent. One byte more is cut, and both are sent.
+25,000 + 320,000 bytes came back unchanged, and `encode` sent 1 of 2 promised layers. With one byte more they were cut, and both were sent.
 
 ## Cause
 
-The fix of T604 and T605 takes a foreseen size for certified. With `shed_peaks` that holds only for the run's mean.
+The fix of [T605](T605-cut-to-fit-throws.md) took the run's certificate for that of each foreseen segment.
+With `shed_peaks` it holds only for the mean. No release had this.
 
 ## Fix
 
-None was tried.
+Where a run keeps only its mean, the plan that a foreseen segment really gets is certified by itself. A certificate for another plan of those
+sizes would not do, since `encode` sends them as a tower does.
 
 ## Cost
 
-None.
+One certificate for each such call. A foreseen segment whose plan misses `plan_for` loses at least 1% of its bytes.
 
 ## Test
 
-`tests/cases`, case V80, which is expected to fail.
+Case V80.

@@ -1,19 +1,21 @@
-# V86: With `--best-effort` or own packets, `plan` counts an idle stream's segments as shed and missed
+# V86: `plan` calls an idle stream's segments shed, though its phones reach their target
 
-Status: open
+Status: fixed
 Found by: an independent tester, a model.
 
 ## How it showed
 
-`plan` shed 10 of 10 segments and the verdict 4. `predicted` was 0 for a share of 0.6.
+With `--best-effort`, `plan` shed four segments and the verdict none. The share was 95.4%, for a `predicted` of 90%.
 
 ## Cause
 
-By reading, `Split::sent` is false for an empty layer that `layers_sent` counts as sent.
+The search asks one packet for an empty base, so that there is a header. The figures took a base without it for shed, though any layer's
+packet has that header.
 
 ## Fix
 
-None was tried.
+`Split::sent` follows the phones' rule, and all figures go by it. Only the search goes by the tables' rule, `Split::served`.
+Teaching the tables of other layers' headers would change the plans themselves, and was not built.
 
 ## Cost
 
@@ -21,4 +23,4 @@ None.
 
 ## Test
 
-`tests/cases`, case V86, which is expected to fail.
+Case V86.

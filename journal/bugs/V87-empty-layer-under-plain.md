@@ -1,19 +1,20 @@
-# V87: With `scheme = "plain"`, the library sends nothing for an empty promised layer under a large one
+# V87: With a plain code, the library sends nothing for an empty promised layer
 
-Status: open
+Status: fixed
 Found by: an independent tester, a model.
 
 ## How it showed
 
-Layers of 0 and 7,000 bytes gave no packets and no exception, in 7 of 182 random scenarios.
+For layers of 0 and 7,000 bytes with target 1, `encode_segment` gave no packets, and threw nothing.
 
 ## Cause
 
-Not traced. It lies in `encode_segment`.
+The encoder decodes a plain code to learn which layers it sends. The assembler needed no packet of an empty layer, so it never gave that layer.
+A receiver adds its first packet unasked.
 
 ## Fix
 
-None was tried.
+The assembler needs any packet until it has given an empty base.
 
 ## Cost
 
@@ -21,4 +22,4 @@ None.
 
 ## Test
 
-`tests/cases`, case V87, which is expected to fail.
+`PacketDecoder.GetsAnEmptyBaseOfAPlainCodeUnderLayersThatAreShed`, and case V87.

@@ -1,24 +1,25 @@
-# V89: At low rates and with short segments, x265 overshoots `ladder`'s limit by up to 37% unless it gets `frame-threads=1`
+# V89: x265 with its usual threads overshoots `ladder`'s limit
 
-Status: open
+Status: fixed
 Found by: an independent tester, a model.
 
 ## How it showed
 
-For a limit of 5,992 bytes in 200 ms, the largest segment had 7,189 to 8,206. `plan` then refused the budget.
+For 5,992 bytes in 200 ms, the largest segment had up to 8,206. Segments of 1 s and higher rates fitted.
 
 ## Cause
 
-x265 does not hold so small a buffer with several frame threads, and the advice does not name that option.
+With several frame threads, x265 does not hold a buffer of 7 kbit.
 
 ## Fix
 
-None was tried.
+`ladder` always names `pools=none:frame-threads=1`, with which it fitted. So it did with `pools=2`, but larger pools were not tried.
+A margin in the rate would have no bound behind it.
 
 ## Cost
 
-None.
+x265 then encodes on one core.
 
 ## Test
 
-`tests/cases`, case V89, which is expected to fail.
+Case V89.

@@ -75,13 +75,12 @@ void print_ladder(const Scenario& scenario, const Scenario& given) {
   fmt::print(
       "\nThese limits are for every segment, and not for the mean. They keep plan_for and no "
       "more:\n`layercast plan` gives the risk that is left.\n"
-      "x264 and x265 keep to these options. libvpx does not, so check any other encoder's "
-      "sizes.\n");
+      "x264 keeps to these options. Give x265 -x265-params pools=none:frame-threads=1:info=0 too,\n"
+      "or its threads overrun a small buffer, and its settings add 2,000 bytes to each segment.\n"
+      "libvpx does not keep to them, so check any other encoder's sizes.\n");
   if (container != measured) {
-    fmt::print(
-        "They leave {} bytes for the container that `import` adds. Give x265 -x265-params info=0,\n"
-        "or its settings take over 2,000 more in each segment.\n",
-        fmt::join(container, " / "));
+    fmt::print("They leave {} bytes for the container that `import` adds.\n",
+               fmt::join(container, " / "));
   } else if (std::ranges::max(container) > 0) {
     fmt::print("They leave {} bytes for the container, as in the first segment.\n",
                fmt::join(container, " / "));

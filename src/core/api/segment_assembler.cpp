@@ -18,6 +18,8 @@ bool SegmentAssembler::matches(const PacketHeader& header) const {
 }
 
 bool SegmentAssembler::needs(const PacketHeader& header) const {
+  // An empty base is whole from the start, and any packet gives it.
+  if (given_ == 0 && layering_.is_empty(1)) return true;
   const Layer& layer = layers_[header.layer - 1];
   return !layer.bytes && !(layer.packets && layer.packets->has(header));
 }

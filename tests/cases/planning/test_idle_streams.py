@@ -1,7 +1,8 @@
 """`plan` and the verdict agree on which targets are shed."""
 
-from cases.harness.case import CONTROL, conclude, write
-from cases.harness.commands import as_json, simulate
+from cases.harness.case import CONTROL, write
+from cases.harness.claims import layercast
+from cases.harness.tables import record, sum_up
 from cases.marks import case
 
 SCENARIO = """
@@ -16,12 +17,11 @@ group = [{ name = "a", phones = 500, watches = "side", target_layer = 1, loss = 
 @case("V86")
 def test_an_idle_stream_that_all_receive_is_not_shed():
     write("sizes.csv", ["layer1", *[100] * 4, *[int(CONTROL)] * 4])
-    words = write("s.toml", SCENARIO), "--best-effort"
-    said = as_json("plan", *words)["groups"][0]
-    found = simulate(*words)["groups"][0]
-    conclude(
-        said["shed"]["ranges"] == found["shed"]["ranges"],
-        f"plan sheds {said['shed']['ranges']}, and the verdict {found['shed']['ranges']}; "
-        f"the share is {found['share']}, `predicted` {found['predicted']} and "
-        f"`mean_success` {said['mean_success']}",
-    )
+    file = write("s.toml", SCENARIO)
+    for change in "--best-effort", "coding.packets=[0,24]":
+        said, found = (layercast(verb, file, change)["groups"][0] for verb in ("plan", "simulate"))
+        shed = said["shed"]["ranges"], found["shed"]["ranges"]
+        record(f"{change}, shed", shed[0] == shed[1], shed)
+        shares = said["mean_success"], found["predicted"], found["share"]
+        record(f"{change}, shares", max(shares) - min(shares) < 0.02, shares)
+    sum_up()

@@ -80,6 +80,14 @@ TEST(PacketDecoder, GivesEmptyLayersInTheirPlace) {
   EXPECT_EQ(receive_all(decoder, broadcast.datagrams), broadcast.sent);
 }
 
+TEST(PacketDecoder, GetsAnEmptyBaseOfAPlainCodeUnderLayersThatAreShed) {
+  const PacketEncoder encoder(small_plan({"coding.scheme=plain", "group.all.target_layer=1"}), {1});
+  const std::vector layers{Bytes(), Bytes(100'000), Bytes(100'000)};
+  const SentSegment sent = encoder.encode_segment(0, layers);
+  ASSERT_EQ(sent.layers_sent, 1U);
+  EXPECT_EQ(PacketDecoder(encoder.announcement()).receive(sent.packets.back().bytes).size(), 1U);
+}
+
 // Textbook elimination finds the first packet with which the layer is determined. The source
 // packets are unit rows, so each payload is the very row that it stands for.
 TEST(PacketDecoder, GivesALayerWithThePacketThatDeterminesIt) {

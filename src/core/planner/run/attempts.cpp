@@ -61,10 +61,15 @@ Claims binding_claims(const Tables& tables, bool tight) {
   return claims;
 }
 
-Claims other_claims(const Tables& tables) {
+Claims all_claims(const Tables& tables) {
   Claims claims;
   for (const Promise& promise : tables.problem().promises())
     claims.push_back({&promise, tables.allowed()[promise.group]});
+  return claims;
+}
+
+Claims other_claims(const Tables& tables) {
+  Claims claims = all_claims(tables);
   std::erase_if(claims, [&](const Claim& claim) {
     return claim.allowed >= 1 ||
            std::ranges::count(tables.binding_promises(), promise_of(claim, tables.problem())) > 0;
@@ -84,10 +89,11 @@ double correct(Policy& policy, std::span<const double> failures, double most) {
     Terms& terms = policy.terms[binding];
     // Far below its aim, a failure is neither well measured nor of any account.
     const double floor = terms.aim / 100;
-    const double shed = strata.shed_share(policy.tables->promise(binding).end);
-    const double factor = std::clamp((std::max(failures[binding] - shed, 0.0) + floor) /
-                                         (std::max(expected[binding] - shed, 0.0) + floor),
-                                     only_rises ? 1 : 1 / most, most);
+    const std::size_t target = policy.tables->promise(binding).end;
+    const double found = std::max(failures[binding] - strata.shed_share(target), 0.0);
+    const double foreseen = std::max(expected[binding] - strata.unserved_share(target), 0.0);
+    const double factor =
+        std::clamp((found + floor) / (foreseen + floor), only_rises ? 1 : 1 / most, most);
     terms.correction *= factor;
     if (expected[binding] > terms.aim / 2) lowered = std::max(lowered, 1 / factor);
   }
@@ -280,6 +286,14 @@ std::optional<CertifiedRun> certified_within(const Policy& policy,
   CertifiedRun tried = every_segment_of(policy);
   std::vector<Finding> findings;
   return keeps(tried, all, Effort::kUsual, findings) ? std::optional(tried) : std::nullopt;
+}
+
+bool is_certified_as_sent(const Policy& policy, const LayerSizes& sizes) {
+  const SizeClass alone{sizes};
+  CertifiedRun tried{std::make_shared<PlannedRun>(policy, std::span(&alone, 1)),
+                     std::vector<Finding>(policy.problem().promises().size())};
+  std::vector<Finding> findings;
+  return keeps(tried, all_claims(*policy.tables), Effort::kUsual, findings);
 }
 
 Policy calibrated(const Policy& policy, bool screen) {

@@ -37,6 +37,9 @@ CertifiedRun at_the_limit(const CertifiedRun& found);
 // For a policy that aimed at something else: each group may fail this often over the run.
 std::optional<CertifiedRun> certified_within(const Policy& policy, std::span<const double> allowed);
 
+// Whether one segment, sent just as the policy sends it, keeps all that the run is allowed.
+bool is_certified_as_sent(const Policy& policy, const LayerSizes& sizes);
+
 // Corrected by a small sample. With `screen`, it also looks at the promises that do not bind yet.
 Policy calibrated(const Policy& policy, bool screen = false);
 

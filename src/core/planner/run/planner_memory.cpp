@@ -278,6 +278,12 @@ std::optional<Allocation> Planner::Memory::certified_alone(const LayerSizes& siz
   return if_whole(over_whole_budget(found->run->allocation(0), found->run->block(), given_.budget));
 }
 
+bool Planner::Memory::keeps_promises_in(const LayerSizes& sizes) {
+  if (!foresaw(sizes) || !keeps_promises()) return certified_alone(sizes).has_value();
+  const bool is_only_for_the_mean = has_peaks() && !policy().each_segment;
+  return !is_only_for_the_mean || is_certified_as_sent(policy(), sizes);
+}
+
 std::optional<Allocation> Planner::Memory::if_whole(Allocation allocation) const {
   const auto is_short = [](const LayerAllocation& layer) {
     return layer.packets > 0 && layer.packets < layer.source_packets;

@@ -79,6 +79,8 @@ class Planner::Memory {
   Policy policy_for_any_size();
   // With which these sizes keep the promises by themselves.
   std::optional<Allocation> certified_alone(const LayerSizes& sizes);
+  // Whether they do so in the plan that Planner::promised_plan() gives them.
+  bool keeps_promises_in(const LayerSizes& sizes);
   // Nothing if a layer has outgrown the user's own packets.
   std::optional<Allocation> if_whole(Allocation allocation) const;
 

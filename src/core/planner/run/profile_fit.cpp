@@ -177,8 +177,8 @@ class OrderFit {
     const std::vector<PlacedLayer> layers = place(allocation);
     std::vector<double> costs;
     for (const Terms& terms : policy.terms) {
-      const bool is_sent = split.sends(policy.tables->promise(costs.size()).end);
-      costs.push_back(is_sent ? terms.price * split.failures[costs.size()] : 0);
+      const bool is_served = split.serves(policy.tables->promise(costs.size()).end);
+      costs.push_back(is_served ? terms.price * split.failures[costs.size()] : 0);
     }
     std::vector<Values> each(costs.size(), Values(layers.size()));
     in_parallel(costs.size(), threads_for(block_.size()), [&](std::size_t binding) {

@@ -35,7 +35,7 @@ void PlannedRun::set_importance() {
   for (std::size_t index = 0; index < classes_.size(); ++index) {
     double failures = kLeastChance;
     for (std::size_t binding = 0; binding < policy_.terms.size(); ++binding) {
-      if (splits_[index].sends(tables.promise(binding).end))
+      if (splits_[index].serves(tables.promise(binding).end))
         failures += splits_[index].failures[binding];
     }
     importance_[index] = classes_[index].share * failures;
@@ -61,10 +61,10 @@ std::uint64_t PlannedRun::key() const {
   return key;
 }
 
-double PlannedRun::shed_share(std::size_t layer) const {
+double PlannedRun::share_unless(bool (Split::*has)(std::size_t) const, std::size_t layer) const {
   double share = 0;
   for (std::size_t index = 0; index < classes_.size(); ++index)
-    share += splits_[index].sends(layer) ? 0 : classes_[index].share;
+    share += (splits_[index].*has)(layer) ? 0 : classes_[index].share;
   return std::min(share, 1.0);
 }
 

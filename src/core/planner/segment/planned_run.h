@@ -43,7 +43,9 @@ class PlannedRun {
   std::uint64_t key() const;
 
   // The share of the segments in which the layer of this number in the plan is not sent.
-  double shed_share(std::size_t layer) const;
+  double shed_share(std::size_t layer) const { return share_unless(&Split::sends, layer); }
+  // The same as the tables see it.
+  double unserved_share(std::size_t layer) const { return share_unless(&Split::serves, layer); }
   // By the tables, as means over the run: for each binding promise, and for the bitrate.
   std::vector<double> failures() const;
   double missed() const;
@@ -56,6 +58,7 @@ class PlannedRun {
 
  private:
   void set_importance();
+  double share_unless(bool (Split::*has)(std::size_t) const, std::size_t layer) const;
 
   Policy policy_;
   Block block_;

@@ -185,7 +185,7 @@ class SplitSearch {
     if (!best) return std::nullopt;
     cost_.set_limits({});
     best = finished(*best);
-    best->cost += cost_.for_shedding(best->split.sent);
+    best->cost += cost_.for_shedding(best->split.served);
     return best;
   }
 
@@ -353,9 +353,9 @@ class SplitSearch {
   }
 
   // The index from which the stream's layers do not count as sent.
-  std::size_t end_of_sent(const Ladder& ladder, const Split& split) const {
+  std::size_t end_of_sent(const Ladder& ladder, const Split& split, bool has_headers) const {
     const auto is_whole = [&](std::size_t layer) {
-      return split.packets[layer] >= sources(split, layer);
+      return (has_headers && sizes_[layer] == 0) || split.packets[layer] >= sources(split, layer);
     };
     std::size_t end = ladder.first;
     while (end < ladder.end && (is_whole(end) || (ladder.renditions && !problem_.is_promised(end))))
@@ -372,10 +372,14 @@ class SplitSearch {
   Trial finished(Trial trial) {
     Split& split = trial.split;
     for (const Ladder& ladder : problem_.ladders()) {
-      const std::size_t end = end_of_sent(ladder, split);
+      const std::size_t served = end_of_sent(ladder, split, /*has_headers=*/false);
+      const bool is_told_empty = sizes_[ladder.first] == 0 && std::ranges::max(split.packets) > 0;
+      const std::size_t sent =
+          is_told_empty ? end_of_sent(ladder, split, /*has_headers=*/true) : served;
       for (std::size_t layer = ladder.first; layer < ladder.end; ++layer) {
         cost_.set(layer, split.modes[layer], split.packets[layer]);
-        split.sent[layer] = layer < end;
+        split.sent[layer] = layer < sent;
+        split.served[layer] = layer < served;
       }
     }
     trial.cost = cost_.total();

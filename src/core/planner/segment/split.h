@@ -18,11 +18,15 @@ namespace layercast::inline planner {
 struct Split {
   // By a number in the plan, with 0 for none.
   bool sends(std::size_t layer) const { return layer == 0 || sent[layer - 1]; }
+  bool serves(std::size_t layer) const { return layer == 0 || served[layer - 1]; }
 
   Packets packets;
   std::vector<std::uint8_t> modes;
   // Each stream's layers, up to the first that is not sent or gets fewer packets than it has.
   LayerSet sent;
+  // Those of them that the tables count on. They give up an empty base that has no packet of its
+  // own, though any packet's header tells a phone that it is empty.
+  LayerSet served;
   // By the tables: each binding promise's failure, and the share of the bitrate that is missed.
   std::vector<double> failures;
   double missed = 0;

@@ -151,8 +151,7 @@ std::optional<LayerSizes> certified_cut(const Planner& planner, const LayerSizes
   const auto is_certified = [&](std::int64_t percent) {
     const LayerSizes left = cut_by(percent);
     if (divide_up(std::ranges::max(left), scenario.packet_bytes) > kMaxLayerPackets) return false;
-    return (memory.foresaw(left) && memory.keeps_promises()) ||
-           memory.certified_alone(left).has_value();
+    return memory.keeps_promises_in(left);
   };
   const std::optional<std::uint32_t> least = first_enough(0, 0, kPercent - 1, is_certified);
   if (!least) return std::nullopt;
