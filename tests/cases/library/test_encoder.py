@@ -4,7 +4,7 @@ import json
 import subprocess
 from pathlib import Path
 
-from cases.harness.case import DATA, EXAMPLES, UNSURE, conclude, finish
+from cases.harness.case import DATA, EXAMPLES, UNSURE, conclude, finish, write
 from cases.harness.cluster import FOUR_PHONES
 from cases.harness.commands import call
 from cases.harness.library import GROUPS, SMALL, build
@@ -303,3 +303,39 @@ def test_a_sender_that_sheds_gets_no_exception():
     """A live sender that asked to shed must not get an exception for a large layer."""
     sender = subprocess.run([build("sender", DATA / "X8.cpp"), FOUR_PHONES], timeout=100)
     conclude(sender.returncode == 0, f"the sender ended with {sender.returncode}")
+
+
+@case("KA6")
+def test_every_mix_that_fills_the_cap_is_sent():
+    SENDER = r"""
+#include <layercast/encoder.h>
+#include <cstdio>
+int main(int, char** argv) {
+  using Bytes = std::vector<std::uint8_t>;
+  for (int budget = 20; budget <= 80; ++budget) {
+    const layercast::BroadcastPlan plan(argv[1], {"budget=" + std::to_string(budget)});
+    const layercast::EncoderCap cap = plan.cap().value();
+    const layercast::PacketEncoder encoder(plan, layercast::SecretKey{1});
+    for (int base = 1; base * cap.slots_per_packet[0] <= cap.slots; ++base) {
+      const int top = (cap.slots - base * cap.slots_per_packet[0]) / cap.slots_per_packet[1];
+      const std::vector layers{Bytes(base * cap.packet_bytes[0]), Bytes(top * cap.packet_bytes[1])};
+      try {
+        encoder.encode(0, layers);
+      } catch (const layercast::BudgetTooSmall& error) {
+        std::printf("within a cap of %u, %s", cap.slots, error.what());
+        return 1;
+      }
+    }
+  }
+}
+"""
+    text = """
+budget = 20
+packet_bytes = 100
+video.layer_packets = [1, 1]
+group = [{ name = "far", phones = 5000, target_layer = 1, loss = 0.5 },
+         { name = "near", phones = 5000, target_layer = 2, loss = 0.05 }]
+"""
+    words = [build("sender", SENDER), write("s.toml", text)]
+    done = subprocess.run(words, capture_output=True, text=True)
+    finish(done.returncode if done.returncode in (0, 1) else UNSURE, done.stdout + done.stderr)

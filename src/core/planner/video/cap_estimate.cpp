@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "core/base/parallel.h"
 #include "core/planner/run/attempts.h"
@@ -11,6 +12,8 @@
 
 namespace layercast::inline planner {
 namespace {
+
+constexpr double kRounding = 1e-9;
 
 // For one segment that is to keep the promises, and nothing else.
 Policy lean_for(const LayerSizes& sizes, const Policy& policy) {
@@ -37,18 +40,42 @@ std::uint32_t slots_for_corner(const LayerSizes& corner, const Policy& even) {
   return first_enough(guess, 1, most, is_enough, 1 + guess / kParts).value_or(most);
 }
 
-// Each layer that has a weight gets as many of the slots.
-LayerSizes centre_of(const Cap& cap, double slots) {
+// Fills the slots: the leader with so many packets, and the others with as many slots each.
+LayerSizes mix_of(const Cap& cap, double slots, std::size_t leader, std::uint32_t its_packets) {
   const std::vector<double>& weights = cap.slots_per_packet;
-  auto layers_left = std::ssize(weights) - std::ranges::count(weights, 0.0);
+  std::vector<std::size_t> others;
+  for (std::size_t layer = 0; layer < weights.size(); ++layer) {
+    if (layer != leader && weights[layer] > 0) others.push_back(layer);
+  }
+  std::ranges::stable_sort(others, std::greater(),
+                           [&](std::size_t layer) { return weights[layer]; });
   LayerSizes sizes(weights.size());
-  for (std::size_t layer = 0; layer < sizes.size(); ++layer) {
-    if (weights[layer] == 0) continue;
-    const std::uint32_t packets = whole_packets(slots / layers_left-- / weights[layer]);
+  sizes[leader] = its_packets * cap.packet_bytes[leader];
+  slots -= its_packets * weights[leader];
+  for (auto left = std::ssize(others); const std::size_t layer : others) {
+    if (slots + kRounding < weights[layer]) {
+      --left;
+      continue;
+    }
+    const std::uint32_t packets = whole_packets(slots / left-- / weights[layer] + kRounding);
     sizes[layer] = packets * cap.packet_bytes[layer];
     slots -= packets * weights[layer];
   }
   return sizes;
+}
+
+// A few on the line from each corner through the centre.
+std::set<LayerSizes> mixes_of(const Cap& cap, double slots) {
+  constexpr std::uint32_t kSteps = 4;
+  std::set<LayerSizes> mixes;
+  for (std::size_t leader = 0; leader < cap.slots_per_packet.size(); ++leader) {
+    if (cap.slots_per_packet[leader] == 0) continue;
+    const std::uint32_t most = whole_packets(slots / cap.slots_per_packet[leader] + kRounding);
+    const std::uint32_t steps = std::min(most, kSteps);
+    for (std::uint32_t step = 1; step <= steps; ++step)
+      mixes.insert(mix_of(cap, slots, leader, most * step / steps));
+  }
+  return mixes;
 }
 
 }  // namespace
@@ -88,20 +115,24 @@ Cap weighed_cap(const Policy& policy, std::uint32_t slots) {
 
 std::uint32_t slots_for_cap(const Cap& cap, const Policy& policy) {
   constexpr std::uint32_t kParts = 200;
-  // The corners are not certified, so they get some slack.
   constexpr double kMostOfTheSlots = 0.99;
-  const auto most = static_cast<std::uint32_t>(kMostOfTheSlots * policy.used_slots());
-  const auto without = [&](std::int64_t cut) {
-    return lean_for(centre_of(cap, most - cut), policy);
-  };
+  // Between the mixes that are certified, each layer's need may round up to one slot more.
+  const auto layers = static_cast<std::uint32_t>(
+      std::ranges::count_if(cap.slots_per_packet, [](double weight) { return weight > 0; }));
+  const std::uint32_t spare = layers > 1 ? layers : 0;
+  const auto most = static_cast<std::uint32_t>(kMostOfTheSlots * policy.used_slots()) + spare;
   const auto least_cut = [&](std::int64_t from, const auto& is_enough) {
-    return first_enough(from, from, most, is_enough, 1 + most / kParts).value_or(most);
+    const auto all_fit = [&](std::int64_t cut) {
+      return std::ranges::all_of(mixes_of(cap, most - cut), [&](const LayerSizes& mix) {
+        return is_enough(lean_for(mix, policy));
+      });
+    };
+    return first_enough(from, from, most, all_fit, 1 + most / kParts).value_or(most);
   };
-  const std::uint32_t likely =
-      least_cut(0, [&](std::int64_t cut) { return seems_enough(without(cut)); });
-  return most - least_cut(likely, [&](std::int64_t cut) {
-           return certified(without(cut), Effort::kUsual).has_value();
-         });
+  const std::uint32_t found = most - least_cut(least_cut(0, seems_enough), [](const Policy& lean) {
+                                return certified(lean, Effort::kUsual).has_value();
+                              });
+  return found - std::min(found, spare);
 }
 
 }  // namespace layercast::inline planner

@@ -2,7 +2,7 @@
 //
 // The sizes that just fill a cap form a simplex. At each corner one layer has nearly all the slots,
 // and that gives its weight. A mix of layers mostly needs less than its corners suggest, since each
-// then gets the slots that suit it. Few packets need more, so the centre is certified too.
+// then gets the slots that suit it. Few packets need more, so some mixes are certified too.
 // journal/cap.md has the figures.
 #pragma once
 
@@ -15,7 +15,7 @@ namespace layercast::inline planner {
 // With the weights for segments that need about these slots, and no slots of its own yet.
 Cap weighed_cap(const Policy& policy, std::uint32_t slots);
 
-// The most slots, to 0.5%, at which the cap's centre has a certificate under the policy, or 0.
+// The most slots, to 0.5%, at which those mixes have certificates under the policy, or 0.
 std::uint32_t slots_for_cap(const Cap& cap, const Policy& policy);
 
 }  // namespace layercast::inline planner
