@@ -153,7 +153,7 @@ more than its loss for the whole run, so these are held fixed too, and the worst
 | The phase of `step_ms` | Every phase. Phases are taken in up to 72 stretches, and a slot that changes its step within one counts as lost. That costs up to one slot in 72. |
 | Which phases meet which sizes, if a segment is no whole number of steps | Every start, through the run's own sizes. |
 | Its start in a trace | Each phone starts at its own point, and the plan holds for the worst start, through the run's own sizes. A run shorter than the trace meets only a part of it. Bad luck in which part then counts in `risk`. A start that is worse than luck explains, as on a periodic trace, is still certified. |
-| Its loss, where bursts are so short that the chain alternates | About 30 losses and as many fresh ones between them, with a tenth to spare. |
+| Its loss, where bursts are so short that the chain alternates | Every loss, by [a bound between those of a grid](bugs/KA7-losses-between-certified-points.md). |
 
 The proof counts the packets that each offset leaves each layer, on a trace of any length. Independent
 losses beside the trace are followed exactly. Shared fades are taken to strike only packets that the trace has
@@ -178,8 +178,6 @@ eliminate random matrices in its place. Promises always rest on the bound.
 - A trace under `shared_fades` is slow to plan wherever its worst offset counts, as in a run that goes through all
   of it: half a minute for 30 different sizes, and more for more. Above a `plan_for` of about 0.9999, on a trace of
   many hours, or with over about 60 different sizes, a sample is too dear. The proof then asks for a sixth more slots under fades of 5%, and far more under heavy ones.
-- Where a chain alternates, the losses between those that are certified are covered by a margin and not
-  by a proof. With `protect = "group"`, the mean over them is a sum over 72 seats.
 - Sizes that vary, traces and modes together are slow to plan: up to half a minute, and minutes for
   the offers of a refusal.
 - Every segment of different sizes is planned for each certificate, so time grows with the run. On dozens of

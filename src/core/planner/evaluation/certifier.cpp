@@ -198,14 +198,13 @@ Finding walk_phases(const Cases& cases, PhoneModel phone, OnTraces on_traces,
 
 Finding worst_by_sample(const Cases& cases, const PhoneModel& phone, OnTraces on_traces,
                         Inquiry inquiry) {
-  FreshPhones fresh = worst_phones(cases.slots, phone, cases.key);
-  if (inquiry.steering_picks > 0) fresh.phones = {fresh.phones[(fresh.phones.size() - 1) / 2]};
+  std::vector<WeightedPhone> fresh = worst_phones(cases.slots, phone);
+  if (inquiry.steering_picks > 0) fresh = {fresh[(fresh.size() - 1) / 2]};
   Finding worst;
-  for (std::uint64_t key = 0; const PhoneModel& candidate : fresh.phones) {
-    const std::array alone{WeightedPhone{candidate, fresh.margin}};
-    worst = worse_of(worst, FailureSum(cases, alone, on_traces, inquiry, ++key)
-                                .find(kUsualRounds / fresh.phones.size()));
-    if (fresh.margin > 1 || candidate.blur > 0) worst.certainty = Certainty::kBound;
+  for (std::uint64_t key = 0; const WeightedPhone& candidate : fresh) {
+    worst = worse_of(worst, FailureSum(cases, {&candidate, 1}, on_traces, inquiry, ++key)
+                                .find(kUsualRounds / fresh.size()));
+    if (candidate.weight > 1 || candidate.phone.blur > 0) worst.certainty = Certainty::kBound;
     // Once one is past the limit, the others need only be shown to be no worse than that one.
     inquiry.limit = std::max(inquiry.limit, worst.bound);
   }

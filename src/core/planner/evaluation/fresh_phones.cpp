@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "core/base/random.h"
+#include "core/planner/evaluation/alternating_range.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -58,6 +59,7 @@ PhoneModel at_phase(PhoneModel phone, double phase, double blur = 0) {
 // Their weights add up to 1. Just the phone if it stands for no others.
 std::vector<WeightedPhone> stretches_of(const UsedSlots& slots, const PhoneModel& phone,
                                         double stretches_in_all) {
+  if (stands_for_alternating(phone)) return above_mean_of_range(slots, phone);
   if (!has_steps(phone) || phone.phases == 0) return {{phone}};
   const auto most_moved = static_cast<std::size_t>(slots.size() / stretches_in_all);
   const std::vector<Phase> phases = different_phases(slots, phone);
@@ -91,17 +93,10 @@ Phases phases_of(const UsedSlots& slots, const PhoneModel& phone, std::size_t mo
   return phases;
 }
 
-FreshPhones worst_phones(const UsedSlots& slots, const PhoneModel& phone, std::uint64_t key) {
-  constexpr double kBetweenPlacements = 1.1;
-  FreshPhones fresh;
-  for (const WeightedPhone& stretch : stretches_of(slots, phone, kStretches))
-    fresh.phones.push_back(stretch.phone);
-  if (phone.placements > 0) {
-    fresh.margin = kBetweenPlacements;
-    fresh.phones.push_back(phone);
-    fresh.phones.back().placement =
-        std::max(phone.placement - fresh_share(key) * phone.placements, 0.0);
-  }
+std::vector<WeightedPhone> worst_phones(const UsedSlots& slots, const PhoneModel& phone) {
+  if (stands_for_alternating(phone)) return above_worst_of_range(slots, phone);
+  std::vector<WeightedPhone> fresh = stretches_of(slots, phone, kStretches);
+  for (WeightedPhone& stretch : fresh) stretch.weight = 1;
   return fresh;
 }
 

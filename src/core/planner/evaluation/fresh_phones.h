@@ -28,14 +28,8 @@ struct Phases {
 Phases phases_of(const UsedSlots& slots, const PhoneModel& phone, std::size_t most,
                  std::uint64_t key);
 
-struct FreshPhones {
-  std::vector<PhoneModel> phones;
-  // One that is not listed may fail this many times as often as they do.
-  double margin = 1;
-};
-
-// The worst of them does no better than any phone that this one stands for.
-FreshPhones worst_phones(const UsedSlots& slots, const PhoneModel& phone, std::uint64_t key);
+// No phone that this one stands for fails more often than the worst of them, times its weight.
+std::vector<WeightedPhone> worst_phones(const UsedSlots& slots, const PhoneModel& phone);
 
 // Phones whose weighted failures add up to the mean over all that these stand for, or a little
 // more.

@@ -57,6 +57,7 @@ std::vector<PhoneModel> worst_candidates(const Group& group, std::uint32_t segme
     // A chain that nearly always alternates changes fastest, so the grid is finest at that end.
     constexpr double kFinest = 1.0 / 4096;
     constexpr double kCoarsest = 1.0 / 16;
+    worst.front().placements = group.coverage * kFinest;
     for (double back = kFinest; back < 1 + kCoarsest;) {
       const double step = std::min(back / 2, kCoarsest);
       worst.push_back({.loss = &loss,
@@ -107,6 +108,7 @@ std::vector<WeightedPhone> judged_phones(const Group& group) {
     phones.push_back({{&group.loss, edges.size() > 1 ? *end * kJustBelow : *end,
                        phase_at(phones.size() % kPhases)},
                       (*end - *std::next(end)) / group.coverage});
+    phones.back().phone.placements = *end - *std::next(end);
   }
   return phones;
 }

@@ -51,6 +51,8 @@ struct PhoneModel {
   // Of the run: its segments, and how many different sizes they have.
   std::uint32_t segments = 0;
   std::size_t sizes = 1;
+  // Of `loss`, unless that is a group's own.
+  std::shared_ptr<const LossModel> owner;
 };
 
 // A packet is lost if any of the parts loses it.

@@ -188,5 +188,37 @@ TEST(Certifier, ProvesAnyPlanForOnATraceWhereSizesVary) {
   }
 }
 
+// The layer's first half is on even slots, and its second on odd ones. Strict alternation leaves it
+// half of its packets, and one slip in the middle may leave it none.
+TEST(Certifier, BoundsEveryLossOfARangeThatAlternates) {
+  constexpr std::uint32_t kPackets = 40;
+  for (const std::uint32_t gap : {2, 50, 2000}) {
+    OneLayer block({8, kPackets * gap}, {SlotBursts{{0.45, 0.5}, 1}});
+    std::vector<std::uint32_t> own;
+    while (own.size() < kPackets) own.push_back(own.size() * gap + own.size() * 2 / kPackets);
+    block.slots = block.slots.only(own);
+    std::iota(own.begin(), own.end(), 0);
+    block.layers = {{{8, kPackets}, own}};
+
+    double worst = 0;
+    double mean = 0;
+    for (int step = 0; step < 1600; ++step) {
+      const double back = std::pow(0.99, step);
+      const PhoneChannel channel({&block.scenario.groups[0].loss, 1 - back}, 0);
+      const double failure = exact_failure(channel, block.slots, block.layers[0]).value();
+      worst = std::max(worst, failure);
+      mean += 0.01 * back * failure;
+    }
+    double bound = 0;
+    for (const PhoneModel& phone : worst_candidates(block.scenario.groups[0], 1))
+      bound = std::max(bound, certify_worst(block.cases(), phone, {1}).bound);
+    EXPECT_GE(bound, worst) << gap;
+    EXPECT_LE(bound, 1.11 * worst) << gap;
+    bound = certify_mean(block.cases(), judged_phones(block.scenario.groups[0]), {1}).bound;
+    EXPECT_GE(bound, mean) << gap;
+    EXPECT_LE(bound, 1.12 * mean) << gap;
+  }
+}
+
 }  // namespace
 }  // namespace layercast
