@@ -4,7 +4,9 @@ import math
 import resource
 
 from cases.harness.case import CONTROL, conclude, write
+from cases.harness.claims import layercast
 from cases.harness.commands import call, new_directory, rows, simulate
+from cases.harness.tables import record, sum_up
 from cases.marks import case
 
 
@@ -58,3 +60,28 @@ group = [{{ name = "a", phones = 1000, target_layer = 4, loss = [0.01, 0.1], bur
     limit = resource.RLIMIT_CPU, (limit_s, limit_s)
     status = plan(0.002 if CONTROL else 0.003, preexec_fn=lambda: resource.setrlimit(*limit))
     conclude(status in (0, 3), f"status {status} within {limit_s} s, 20 times the CPU time at 0.1%")
+
+
+@case("KA13")
+def test_a_budget_is_accepted_if_another_order_of_its_slots_fits():
+    """10 ms in every 50 are lost. Of 30 or 40 slots some phones hear only 20, so no order helps."""
+    write("beat.txt", [int(at % 5 == 0) for at in range(4000)])
+    scenario = """
+budget = 36
+packet_bytes = 16
+spread_ms = 0
+video.layer_packets = [11, 10]
+[[group]]
+name = "a"
+phones = 200
+target_layer = 2
+trace = { file = "beat.txt", format = "1-is-lost", interval_ms = 10 }
+"""
+    file = write("s.toml", scenario)
+    for budget in 30, 36, 37, 40:
+        plan = layercast("plan", file, f"budget={budget}")
+        record(f"{budget} slots", plan["feasible"] == (budget % 10 > 0), plan["feasible"])
+        if plan["feasible"]:
+            verdict = layercast("simulate", file, f"budget={budget}")["verdict"]
+            record("its run", verdict == "kept", verdict)
+    sum_up()

@@ -9,6 +9,7 @@
 #include "core/planner/probability/chance.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/code_choice.h"
+#include "core/planner/run/longer_turns.h"
 #include "core/planner/run/prices.h"
 #include "core/planner/run/risk_aims.h"
 #include "core/planner/run/spread_choice.h"
@@ -179,7 +180,8 @@ std::optional<Policy> keeping(const Policy& start, const std::vector<double>& al
 
 std::optional<CertifiedRun> promises_alone(const SmallestBudget& smallest, std::uint32_t budget) {
   if (budget == smallest.policy.budget) return smallest.certified;
-  return certified(at_budget(smallest, budget), Effort::kThorough);
+  return in_any_turns(at_budget(smallest, budget),
+                      [](const Policy& policy) { return certified(policy, Effort::kThorough); });
 }
 
 std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest,

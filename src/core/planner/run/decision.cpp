@@ -44,7 +44,7 @@ SlotOrder read_order(const Setting& document, const Problem& problem) {
   SlotOrder order{.spread{document["spread_ms"].whole(
                               0, longest_spread_ms(scenario.deadline_ms, scenario.segment_ms)),
                           document["spread_edge"].whole(0, kMaxEdgePercent)},
-                  .profile{.run = document["run"].whole(1, 2)},
+                  .profile{.run = document["run"].whole(1, kMaxBudget)},
                   .budget = document["table_budget"].whole(1, kMaxBudget)};
   if (scenario.spread_ms.value_or(order.spread.ms) != order.spread.ms)
     document["spread_ms"].refuse("is not the scenario's");

@@ -7,6 +7,7 @@
 #include "core/planner/report/prediction.h"
 #include "core/planner/run/best_bitrate.h"
 #include "core/planner/run/code_choice.h"
+#include "core/planner/run/longer_turns.h"
 #include "core/scenario/cap.h"
 
 namespace layercast::inline planner {
@@ -18,6 +19,11 @@ bool is_unrestricted(const SmallestBudget& way) {
 
 std::optional<std::uint32_t> slots_of(const std::optional<CertifiedRun>& run) {
   return run ? std::optional(run->policy().budget) : std::nullopt;
+}
+
+std::optional<CertifiedRun> by_luck(const Policy& policy, std::span<const double> allowed) {
+  return in_any_turns(policy,
+                      [&](const Policy& tried) { return certified_within(tried, allowed); });
 }
 
 // With the slots that the run leaves idle, as far as these sizes have use for them.
@@ -130,7 +136,7 @@ const Planner::Memory::Search& Planner::Memory::search(const Progress& progress)
       const std::optional<CertifiedRun> eased = with_eased_promises(given_.budget);
       found.is_best_effort = true;
       found.policy = eased ? eased->policy() : best_effort(budgets().own(), given_.budget);
-      if (may_be_lucky()) found.certified = certified_within(found.policy, allowed(found.policy));
+      if (may_be_lucky()) found.certified = by_luck(found.policy, allowed(found.policy));
       if (found.certified) {
         found.certified = with_faster_codes(*found.certified, allowed(found.policy));
         found.policy = found.certified->policy();
@@ -183,7 +189,7 @@ const std::optional<CertifiedRun>& Planner::Memory::leanest() {
       const std::uint32_t fewer = found->policy().budget - 1;
       const std::optional<CertifiedRun> eased = with_eased_promises(fewer);
       const Policy tried = eased ? eased->policy() : best_effort(budgets().own(), fewer);
-      std::optional<CertifiedRun> lucky = certified_within(tried, allowed(tried));
+      std::optional<CertifiedRun> lucky = by_luck(tried, allowed(tried));
       if (!lucky) break;
       found = std::move(lucky);
     }

@@ -43,8 +43,8 @@ void add_due_slots(const Profile& profile, const Block& block, double shift, con
       const std::uint32_t run = std::min(profile.run, packets - packet);
       const double place = packet + shift * run;
       if (end <= place) break;
-      its[packet] = its[packet + run - 1] =
-          static_cast<float>(start + (place - before) / share * slots);
+      std::ranges::fill(its.subspan(packet, run),
+                        static_cast<float>(start + (place - before) / share * slots));
       packet += run;
     }
   }

@@ -51,7 +51,7 @@ struct Profile {
 
   // For each layer and cell, how densely it lies there. None is 0.
   std::vector<PerCell> densities;
-  // One or two packets of a layer go in a row. Losses that alternate never take both of a pair.
+  // So many packets of a layer go in a row. Losses that alternate never take both of a pair.
   std::uint32_t run = 1;
 };
 
