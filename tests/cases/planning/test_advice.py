@@ -1,7 +1,9 @@
 """The advice mends a broken run, and gives the bitrate that it names."""
 
+import random
+
 from cases.harness.case import conclude, need
-from cases.harness.claims import layercast
+from cases.harness.claims import layercast, write_trace
 from cases.marks import case
 from cases.planning.scenarios import (
     LTE,
@@ -78,3 +80,39 @@ def test_the_advised_bitrate_is_that_of_the_runs_own_sizes():
         event=[event(2, 4, "a", loss=0.3)],
     )
     follow_advice(file, at_min_budget(file))
+
+
+@case("V119")
+def test_the_advice_mends_an_events_trace_on_top_of_a_groups_own():
+    """Stray losses make the event's mean outage short, though every tenth second has a long one."""
+    draw = random.Random(1)
+    write_trace("own.txt", [draw.random() < 0.02 for _ in range(40000)])
+    write_trace("more.txt", [draw.random() < 0.1 or 500 <= at % 1000 < 660 for at in range(40000)])
+    own, more = (
+        {"file": name, "format": "1-is-lost", "interval_ms": 10} for name in ("own.txt", "more.txt")
+    )
+    file = scenario(
+        budget=30,
+        segments=100,
+        packet_bytes=16,
+        video={"layer_packets": [20]},
+        group=[group("a", 500, trace=own)],
+        event=[event(10, 80, "a", trace=more)],
+    )
+    follow_advice(file)
+
+
+@case("KA12")
+def test_planned_events_are_offered_at_a_low_risk_where_fixed_packets_cost_more():
+    """Fixed packets must carry the peak through the event, though it comes long before."""
+    file = scenario(
+        budget=80,
+        packet_bytes=100,
+        video={"sizes": sizes([6000 if segment == 3 else 3000 for segment in range(30)])},
+        group=[group("a", 600, loss=0.05), group("b", 6, loss=0.05)],
+        event=[event(15, 10, "*", loss=0.6)],
+    )
+    advice = advice_for(file)
+    need(advice, "the run is not broken")
+    planned = advice["planned"]
+    conclude(planned["risk"] is None and planned["budget"] < advice["budget"], str(advice))

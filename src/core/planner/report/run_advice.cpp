@@ -8,6 +8,7 @@
 
 #include "core/planner/report/assessment.h"
 #include "core/planner/report/event_risk.h"
+#include "core/planner/report/stacked_traces.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/scenario/limits.h"
@@ -102,8 +103,8 @@ class Adviser {
   explicit Adviser(const Scenario& scenario)
       : was_(with_true_channels(scenario)),
         free_(unconstrained(was_)),
-        channels_(event_channels(scenario)),
-        brief_(brief_event_channels(scenario)) {}
+        channels_(with_traces_stacked(scenario, event_channels(scenario))),
+        brief_(with_traces_stacked(scenario, brief_event_channels(scenario))) {}
 
   std::optional<AdvisedRun> advise() {
     const std::optional<Scenario> smallest = smallest_plan();
