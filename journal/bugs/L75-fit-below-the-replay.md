@@ -38,9 +38,4 @@ Which offset is worst depends on each plan's slots, so the margin is no proof.
 ## Test
 
 `tests/cases`, case L75, and `Fit.KeepsThePromiseOfASmallLayerAtEveryOffsetOfTheTrace`.
-
-## Still open, with no case
-
-- As of c1d3c1c7, by reading, and not reproduced: `fit`'s model may ask for less than the replay. Its margin is no proof, though no worst phone of 32
-  trials fell below 99.46%.
-- Fix (not tried): Check the model's plan on the trace, and warn if it falls short.
+The rest was [V118](V118-fit-for-the-smallest-layers.md).

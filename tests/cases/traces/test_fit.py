@@ -130,8 +130,7 @@ def test_a_plan_for_the_model_holds_on_harder_traces():
     )
 
 
-@case("L75")
-def test_the_model_asks_as_much_budget_as_the_replay():
+def compare_budgets(*walks):
     """Unless `fit` warns, its model must ask for about as much budget as the replay, or more."""
     HEAD = """budget = 3000
 packet_bytes = 64
@@ -143,7 +142,7 @@ name = "stand"
 phones = 1000
 target_layer = 1
 """
-    for seed, loss, packets in (1, 0.3, 4), (2, 0.3, 2), (3, 0.3, 4), (4, 0.125, 8):
+    for seed, loss, packets in walks:
         draw = random.Random(seed)
         file = write("walk.txt", (int(draw.random() < loss) for _ in range(20_000)))
         found = fit(file, "1-is-lost")
@@ -163,6 +162,16 @@ target_layer = 1
             f"the model asks {budget} and the replay {needed}; its worst phone gets {worst:.4f}",
         )
     sum_up()
+
+
+@case("L75")
+def test_the_model_asks_as_much_budget_as_the_replay():
+    compare_budgets((1, 0.3, 4), (2, 0.3, 2), (3, 0.3, 4), (4, 0.125, 8))
+
+
+@case("V118")
+def test_the_model_asks_as_much_for_a_layer_of_one_packet():
+    compare_budgets(*((percent, percent / 100, 1) for percent in (4, 5, 6, 11, 12, 13, 14)))
 
 
 @case("F11")

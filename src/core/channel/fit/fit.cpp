@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "core/base/portable_math.h"
 #include "core/channel/fit/loss_counts.h"
 #include "core/channel/fit/rhythm.h"
 
@@ -17,7 +18,9 @@ namespace {
 constexpr std::array<std::uint32_t, 3> kLayerPackets{50, 250, 2000};
 
 // Layers so small that one packet may be all of their repair.
-constexpr std::array<std::uint32_t, 4> kFewPackets{6, 12, 24, 48};
+constexpr std::array<std::uint32_t, 8> kFewPackets{2, 3, 4, 5, 6, 12, 24, 48};
+// Fewer lie so far apart that only a higher loss is to answer for them.
+constexpr std::uint32_t kFewestInBursts = 6;
 
 // The model must meet, in its worst segments, losses that the replay meets only this much as often.
 // That pays for the trace's few bad segments being a sample, and for layers not spread evenly.
@@ -39,6 +42,19 @@ constexpr double kFarApart = 0.1;
 
 // A rhythm is looked for up to this period.
 constexpr double kLongestPeriodSegments = 16;
+
+// Other slots meet other losses. Of so many segments, the share that their unluckiest offset may
+// lose where the mean over offsets is this, by Poisson's law.
+double with_bad_luck(double share, double segments) {
+  constexpr double kRarestLuck = 1e-3;
+  const double mean = share * segments;
+  if (mean > 100) return (mean + 3.1 * std::sqrt(mean)) / segments;
+  double chance = portable_exp(-mean);
+  double above = 1 - chance;
+  double count = 0;
+  while (above > kRarestLuck) above -= chance *= mean / ++count;
+  return count / segments;
+}
 
 // How badly the spots treat a segment, by two measures. The quantile is what a plan must
 // survive, but a short trace understates it. The variance in shorter windows needs less data.
@@ -137,15 +153,19 @@ class Severity {
     const double allowed = 1 - goal_.promise;
     for (const std::uint32_t packets : kFewPackets) {
       const LossCounts counts(spot, replay.interval_ms, {packets, block_ms});
-      for (std::uint32_t count = 0;
-           count < packets && counts.share_above(count) > allowed / kNearThePromise; ++count) {
+      for (std::uint32_t count = 0; packets >= kFewestInBursts && count < packets &&
+                                    counts.share_above(count) > allowed / kNearThePromise;
+           ++count) {
         const double share = counts.share_above(count);
         raise(tails_[{packets, block_ms}][count], std::min(share, kNearThePromise * allowed));
       }
       // By the rule of three, a shorter trace cannot show one phone's share.
       if (!goal_.has_true_times || duration_ms / goal_.segment_ms * allowed < 3) continue;
-      const std::vector<double> worst =
+      std::vector<double> worst =
           worst_shares_above(spot, replay.interval_ms, {packets, block_ms}, goal_.segment_ms);
+      for (std::uint32_t count = 0; count < packets; ++count)
+        raise(worst[count],
+              with_bad_luck(counts.share_above(count), duration_ms / goal_.segment_ms));
       for (std::uint32_t count = 0; count < packets && worst[count] >= allowed - 1e-9; ++count)
         raise(worst_tails_[{packets, block_ms}][count],
               std::min(worst[count], kNearThePromise * allowed));
@@ -191,7 +211,7 @@ TimedBursts mildest_safe_model(const TraceReplay& replay, const FitGoal& goal,
 // of a large layer. A little more loss costs far less. Nothing if a little will not do.
 std::optional<TimedBursts> for_worst_offsets(TimedBursts model, const Severity& severity) {
   constexpr double kStep = 1.01;
-  const double most = std::min(model.loss.worst + kFarApart, 1.0);
+  const double most = std::min(model.loss.worst + 2 * kFarApart, 1.0);
   if (severity.worst_offsets_are_covered_by(model)) return model;
   for (double loss = model.loss.worst; (loss = round_up(loss * kStep)) < most;) {
     model.loss = {loss, loss};
@@ -257,11 +277,13 @@ TraceFit fit_trace(const TraceReplay& replay, const FitGoal& goal) {
     fit.longest_outage_ms = std::max(fit.longest_outage_ms, ms(spot->longest_outage()));
   }
   find_disagreements(replay, goal, fit);
-  if (const std::optional<TimedBursts> raised = for_worst_offsets(model, severity)) {
+  const std::optional<TimedBursts> raised = for_worst_offsets(model, severity);
+  if (raised) {
     fit.loss = raised->loss.worst;
     fit.burst_ms = raised->burst_ms;
     fit.comparisons = severity.compared_with(*raised);
-  } else {
+  }
+  if (!raised || fit.loss > model.loss.worst + kFarApart) {
     fit.disagreements.emplace_back("some phones of the replay lose far more of a small layer");
   }
   return fit;
