@@ -14,7 +14,10 @@ The file is byte for byte that of an ordinary walk.
 
 ## Fix
 
-None. The rules of [KA5](KA5-traces-that-hide-losses.md) and [K15](K15-restart-a-little-ahead.md) ask for `sent` where such a file has no loss or
+None is possible. A walk of 68,000 packets that lost 65,556 in a row leaves the same bytes as one of 2,464 that lost 20. Any reading is wrong for one
+of them, and a refusal meets both.
+
+The rules of [KA5](KA5-traces-that-hide-losses.md) and [K15](K15-restart-a-little-ahead.md) ask for `sent` where such a file has no loss or
 one long gap. For the rest, a refusal would have to meet every file of flags or numbers that lacks `sent`, also the example's.
 
 ## Cost

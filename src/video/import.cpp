@@ -99,6 +99,8 @@ std::optional<std::size_t> first_unsound_piece(const VideoTrack& track, const Pa
   return next == whole.end() ? std::nullopt : std::optional(segments - 1);
 }
 
+bool is_damaged(const Path& file) { return pictures_of_pieces({file}).front().empty(); }
+
 void check_pieces(const std::vector<VideoTrack>& tracks, const Path& folder, std::size_t segments,
                   std::uint32_t segment_ms, std::string_view suffix) {
   std::vector<std::size_t> unsound;
@@ -107,10 +109,11 @@ void check_pieces(const std::vector<VideoTrack>& tracks, const Path& folder, std
     const auto segment = first_unsound_piece(tracks[index], folder, segments, index + 1, suffix);
     if (!segment) continue;
     unsound.push_back(index);
-    fault = fmt::format(
-        "segment {} of {} does not play alone as it does in the file. Intra refresh "
-        "does that, and so does a damaged frame.",
-        *segment, tracks[index].file.string());
+    fault = fmt::format("segment {} of {} does not play alone as it does in the file. {}", *segment,
+                        tracks[index].file.string(),
+                        is_damaged(tracks[index].file)
+                            ? "The file has a damaged frame."
+                            : "Intra refresh does that, and so does a damaged frame.");
   }
   if (!unsound.empty()) throw BadInput(fault + mending_advice(tracks, segment_ms, unsound));
 }

@@ -31,6 +31,22 @@ std::size_t frames_found_in(const Path& file) {
   }
 }
 
+struct Size {
+  double width = 0;
+  double height = 0;
+};
+
+// 4:2:0 needs even sides.
+double even(double side) { return 2 * std::max(std::round(side / 2), 1.0); }
+
+// As large as it fits, with black around it.
+std::string filters_to_fit(Size picture, Size screen) {
+  const double scale = std::min(screen.width / picture.width, screen.height / picture.height);
+  return fmt::format("scale=size={}x{}:out_range=tv,setsar=1,format=yuv420p,pad={}:{}:-1:-1",
+                     even(scale * picture.width), even(scale * picture.height), screen.width,
+                     screen.height);
+}
+
 // Segments differ in size, and may in codec and frame rate, so each is encoded alone.
 class ScreenRecorder {
  public:
@@ -39,19 +55,22 @@ class ScreenRecorder {
         is_raw_(has_av1_layers(scenario.video.streams[stream])),
         input_(folder_.file(is_raw_ ? "segment.obu" : "segment")),
         segment_ms_(scenario.segment_ms) {
-    const std::vector<Bytes> all = read_layers(scenario, 0);
-    const std::span layers = scenario.video.ladder(stream).part_of(all);
-    write_file(input_, as_text(is_raw_ ? join_av1_layers(layers) : layers.back()));
-    VideoTrack best = probe_video(input_);
     if (is_raw_)
       shown_ = load_presentation(layer_file(scenario.video.streams[stream], 0, 0).parent_path());
+  }
+
+  // Every segment's layers go through here first. The screen is as large as the largest picture.
+  void measure(std::span<const Bytes> layers) {
+    write_file(input_, as_text(is_raw_ ? join_av1_layers(layers) : layers.back()));
+    VideoTrack best = probe_video(input_);
     if (shown_)
       std::tie(best.degrees, best.width, best.height) =
           std::tie(shown_->degrees, shown_->width, shown_->height);
     if (best.degrees % 180 != 0) std::swap(best.width, best.height);
-    // 4:2:0 needs even sides.
-    size_ = fmt::format("{}x{}", round_up(best.width, 2), round_up(best.height, 2));
-    frames_ = best.frames.size();
+    if (pictures_.empty()) frames_ = best.frames.size();
+    const Size picture{even(best.width), even(best.height)};
+    pictures_.push_back(picture);
+    if (picture.width * picture.height > screen_.width * screen_.height) screen_ = picture;
   }
 
   // OBUs have no times, so unless the import kept those, their frames are spread evenly. The last
@@ -105,10 +124,9 @@ class ScreenRecorder {
 
   // Each frame keeps its time within the segment, and each segment begins by the run's clock.
   void encode(std::vector<std::string> words, const std::string& own_filters) {
-    const std::string piece = ffmpeg_url(folder_.file(fmt::format("{}.mp4", segments_++)));
     const std::string filters =
-        fmt::format("setpts=PTS-STARTPTS,{}scale=size={}:out_range=tv,setsar=1,format=yuv420p",
-                    own_filters, size_);
+        "setpts=PTS-STARTPTS," + own_filters + filters_to_fit(pictures_[segments_], screen_);
+    const std::string piece = ffmpeg_url(folder_.file(fmt::format("{}.mp4", segments_++)));
     words.insert(words.end(), {"-an", "-vf", filters, "-fps_mode", "passthrough"});
     words.insert(words.end(),
                  {"-enc_time_base", "1/90000", "-c:v", "libx264", "-preset", "veryfast"});
@@ -122,7 +140,8 @@ class ScreenRecorder {
   Path input_;
   std::uint32_t segment_ms_;
   std::optional<Presentation> shown_;
-  std::string size_;
+  std::vector<Size> pictures_;
+  Size screen_;
   std::size_t frames_ = 0;  // In a whole segment.
   std::size_t frames_encoded_ = 0;
   std::string list_;
@@ -168,6 +187,11 @@ std::vector<std::uint32_t> record_screen(const RunDirectory& run, std::uint32_t 
   if (!file.has_extension()) throw BadInput("--out needs a name such as seat.mp4");
   if (std::filesystem::exists(file)) throw BadInput(file.string() + " exists already");
   ScreenRecorder recorder(scenario, group.stream, file);
+  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
+    progress("measuring", segment, scenario.segments);
+    const std::vector<Bytes> all = read_layers(scenario, segment);
+    recorder.measure(scenario.ladder_of(group).part_of(all));
+  }
   std::vector<std::uint32_t> layers(scenario.segments);
   for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
     progress(kTask, segment, scenario.segments);

@@ -2,6 +2,7 @@
 
 import csv
 import os
+import random
 import re
 import shlex
 import shutil
@@ -497,7 +498,8 @@ def test_a_frame_that_cannot_be_decoded_is_refused(
     at, size = (int(probed(video, f"packet={entry}")[19]) for entry in ("pos", "size"))
     data = video.read_bytes()
     video.write_bytes(data[:at] + bytes(size) + data[at + size :])
-    assert "damaged" in layercast("import", video, "--out", tmp_path / "out", status=2).stderr
+    refusal = layercast("import", video, "--out", tmp_path / "out", status=2).stderr
+    assert "damaged" in refusal and "Intra refresh" not in refusal
 
 
 def test_a_signal_leaves_no_work_folder(layercast: Program, tmp_path: Path) -> None:
@@ -522,3 +524,60 @@ def test_an_import_takes_over_from_one_killed_between_its_moves(
     (out / "scenario.toml").rename(out / ".unfinished-import/scenario.toml")
     layercast("import", video, "--out", out)
     assert sorted(file.name for file in out.iterdir()) == ["files", "scenario.toml", "sizes.csv"]
+
+
+def test_watch_keeps_pictures_that_grow_or_change_shape(layercast: Program, tmp_path: Path) -> None:
+    joined, seat = tmp_path / "joined.ts", tmp_path / "seat.mp4"
+    for second, size in enumerate(("64x32", "256x128", "64x64")):
+        codec = f"{H264} -bf 0 -s {size} -vf setsar=1 -aspect {size.replace('x', ':')}"
+        part = clip(tmp_path / f"{size}.ts", f"{codec} -output_ts_offset {second}", seconds=1)
+        with joined.open("ab") as file:
+            file.write(part.read_bytes())
+    layercast("watch", simulated(layercast, joined), "--phone", 0, "--out", seat)
+    assert probed(seat, "stream=width,height") == [256, 128]
+    edge = ffmpeg(
+        "-i", seat, "-vf", "crop=32:128:0:0,lutyuv=y=gt(val\\,20):u=0:v=0", "-f", "framemd5", "-"
+    )
+    edges = [line.split(",")[5] for line in edge.splitlines() if not line.startswith("#")]
+    assert [each == edges[-1] for each in edges] == [False] * 2 * FPS + [True] * FPS
+
+
+CODECS = [
+    (f"{H264} -bf 3", "mp4"),
+    (f"{H264} -x264-params open-gop=1", "mkv"),
+    (f"{H264} -tune zerolatency -intra-refresh 1", "ts"),
+    ("libx265 -x265-params log-level=none:pools=none", "mov"),
+    ("libvpx -deadline realtime", "webm"),
+    ("libvpx-vp9 -deadline realtime", "mp4"),
+    (AV1, "mkv"),
+]
+
+
+@pytest.mark.parametrize("seed", range(2 * len(CODECS)))
+def test_generated_clips_come_back_frame_for_frame(
+    layercast: Program, tmp_path: Path, seed: int
+) -> None:
+    """Or their mended copies do, which have no fewer frames."""
+    draw = random.Random(seed)
+    codec, suffix = CODECS[seed % len(CODECS)]
+    keys = draw.choice([EACH_SECOND, EACH_SECOND, f"-g {draw.randrange(5, 50)}"])
+    options = f"-c:v {codec} {keys} -pix_fmt yuv420p {draw.choice(['', '', UNEVEN])}"
+    options += f" -t {draw.uniform(2.2, 3.5):.2f} {draw.choice(['', '-an'])}"
+    picture = f"size=96x{draw.choice([64, 128])}:rate={draw.choice([10, 25, '30000/1001'])}"
+    video, out = made(tmp_path / f"a.{suffix}", options, picture), tmp_path / "out"
+    if suffix in ("mp4", "mov") and draw.random() < 0.5:
+        ffmpeg("-ss", 0.4, "-i", video, "-c", "copy", video := tmp_path / f"trimmed.{suffix}")
+    frames = len(pictures(video))
+    first_try = layercast.start("import", video, "--out", out)
+    refusal = first_try.communicate()[1]
+    if first_try.returncode != 0:
+        video = mended(refusal)[str(video)]
+        layercast("import", video, "--out", out)
+    run = tmp_path / "run"
+    layercast("simulate", out / "scenario.toml", "--phones=4", "--set=group.*.loss=0", "--out", run)
+    seen = []
+    for segment in range(len(list((out / "files").glob("seg*")))):
+        dump = tmp_path / f"dump{segment}"
+        layercast("explain", run, "--phone", 0, "--segment", segment, "--dump", dump)
+        seen += pictures(next(dump.glob("play*"), dump / "layer1.bin"))
+    assert seen == pictures(video) and len(seen) >= frames

@@ -4,6 +4,7 @@
 #include "core/scenario/tables/left_out.h"
 #include "core/scenario/tables/marks.h"
 #include "core/scenario/tables/packet_times.h"
+#include "core/scenario/tables/summaries.h"
 #include "core/scenario/tables/table.h"
 
 namespace layercast::inline scenario {
@@ -74,11 +75,20 @@ static std::optional<bool> says_that_one_is_lost(const std::string& label) {
   return bad;
 }
 
+// Its figure may pass for a flag or a sequence number.
+static void refuse_summary(const Table& table) {
+  if (std::ranges::count(table.unread, 0) == 0 || is_value(table.cell(table.rows.back(), 0)))
+    return;
+  if (const std::optional<std::size_t> row = row_of_a_summary(table, 0))
+    table.refuse("looks like a summary; remove it, or use `where`", row);
+}
+
 static TraceFile read_packets(Table& table, const TraceOptions& options) {
   const bool has_flags = options.format != TraceFormat::kReceivedSeq;
   const std::size_t column = read_column(table, options, has_flags);
   if (!has_flags) refuse_list_of_losses(table, column);
   if (!has_flags) keep_rows(table, column, "!");
+  refuse_summary(table);
   if (!has_flags) return read_sequence(table, column, options);
   const bool one_is_lost = options.format == TraceFormat::kOneIsLost;
   if (says_that_one_is_lost(table.label(column)) == !one_is_lost)
