@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "cli/command.h"
+#include "cli/progress_line.h"
 #include "core/planner/report/assessment.h"
 #include "os/clock.h"
 #include "results/export/json.h"
@@ -40,6 +41,8 @@ class AdviseCommand : public Command {
       assess(Planner(scenario));
       limit_cpu_time(std::clamp(kMostPlans * process_cpu_time(), kLeastTime, kMostTime));
     }
+    // A page reads the last line of both streams, and shows its own progress.
+    const std::jthread heartbeat = bounded_ ? std::jthread() : planning_heartbeat();
     fmt::print("{}\n", json_text(advice_json(scenario)));
     return ExitStatus::kSuccess;
   }

@@ -95,16 +95,13 @@ void print_ladder(const Scenario& scenario, const Scenario& given) {
 
 // There it is not the budget that ends the ladder.
 void refuse_at_the_limit(const Scenario& scenario) {
-  if (std::ranges::max(scenario.video.sizes.front()) < most_layer_bytes(scenario)) return;
-  const std::string cure =
-      scenario.modes.size() > 1
-          ? "leave out the mode " +
-                in_quotes(std::ranges::min(scenario.modes, {}, &Mode::packet_bytes).name)
-          : "use larger packets";
+  const std::optional<std::uint8_t> mode = mode_at_its_limit(scenario);
+  if (!mode) return;
   throw BadInput(fmt::format(
-      "the budget still carries layer_kbps = [{}], where a layer reaches the limit of {}; {}, or "
-      "use shorter segments",
-      fmt::join(scenario.layer_kbps(), ", "), counted(kMaxLayerPackets, "packet"), cure));
+      "the budget still carries layer_kbps = [{}], where a layer reaches the limit of {}{}; use "
+      "larger packets or shorter segments",
+      fmt::join(scenario.layer_kbps(), ", "), counted(kMaxLayerPackets, "packet"),
+      scenario.modes.empty() ? "" : " in the mode " + in_quotes(scenario.modes[*mode].name)));
 }
 
 class LadderCommand : public Command {
@@ -127,6 +124,7 @@ class LadderCommand : public Command {
     if (std::ranges::none_of(scenario.groups, wants_bytes))
       throw BadInput("no group is promised any bytes, so nothing limits them; set a target_layer");
 
+    const std::jthread heartbeat = planning_heartbeat();
     const std::optional<LayerSizes> highest = highest_ladder(scenario);
     if (highest) {
       sizes = *highest;

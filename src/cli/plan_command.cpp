@@ -45,6 +45,7 @@ class PlanCommand : public Command {
                                  scenario.segments - 1, *asked_.segment));
     }
     if (seats_) check_seats_file(*seats_, scenario);
+    const std::jthread heartbeat = planning_heartbeat();
     const Planner planner(scenario, progress_line());
     if (print_plan(planner, scenario_.request(), asked_)) return ExitStatus::kBudgetTooSmall;
     if (seats_) write_file(*seats_, seats_csv(planner));

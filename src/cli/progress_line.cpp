@@ -3,12 +3,18 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+
 #include "os/clock.h"
 
 namespace layercast::inline cli {
 namespace {
 
 using namespace std::chrono_literals;
+
+std::atomic<bool> has_shown_progress;
 
 bool on_terminal() { return isatty(STDERR_FILENO) != 0; }
 
@@ -30,8 +36,28 @@ Progress progress_line() {
       overwrite(fmt::format("{}: {} of {}{}", task, done, total, terminal ? "" : "\n"));
       due = BootClock::now() + (terminal ? 100ms : 5000ms);
       showing = terminal;
+      has_shown_progress = true;
     }
   };
+}
+
+std::jthread planning_heartbeat() {
+  return std::jthread([](const std::stop_token& stop) {
+    constexpr auto kSilence = 10s;
+    const Instant start = BootClock::now();
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any stopped;
+    while (!stopped.wait_for(lock, stop, kSilence, [&] { return stop.stop_requested(); })) {
+      if (!has_shown_progress.exchange(false))
+        announce(fmt::format("planning: {} s so far", (BootClock::now() - start) / 1s));
+    }
+  });
+}
+
+Progress planning_progress() {
+  return [line = progress_line(), heartbeat = std::make_shared<std::jthread>(planning_heartbeat())](
+             auto... news) { line(news...); };
 }
 
 void announce(const std::string& news) { overwrite(news + "\n"); }

@@ -9,6 +9,7 @@
 namespace layercast::inline cli {
 
 bool refuse_small_budget(const Planner& planner, const ScenarioRequest& request, bool json) {
+  const std::jthread heartbeat = planning_heartbeat();
   if (must_refuse(planner, progress_line())) return print_plan(planner, request, {.json = json});
   if (const auto note = shedding_note(planner.scenario(), peaks_of(planner).shed))
     print_notes({*note});

@@ -103,7 +103,7 @@ class RunCommand : public Command {
   }
 
   ExitStatus run_here(const Scenario& scenario) {
-    const Planner planner(scenario, progress_line());
+    const Planner planner(scenario, planning_progress());
     if (refuse_small_budget(planner, scenario_.request(), json_))
       return ExitStatus::kBudgetTooSmall;
 
@@ -172,7 +172,7 @@ class RunCommand : public Command {
         layout.with_role(RoleKind::kHost).size() - hosts_needed(layout, min_hosts_);
     allow_links_to(3 * layout.nodes.size());  // For status, time and faults.
     refuse_crowded_store(cluster);
-    std::optional<Planner> planner(std::in_place, scenario, progress_line());
+    std::optional<Planner> planner(std::in_place, scenario, planning_progress());
     if (refuse_small_budget(*planner, scenario_.request(), json_))
       return ExitStatus::kBudgetTooSmall;
 

@@ -27,7 +27,7 @@ class SimulateCommand : public Command {
     use_threads(threads);
     kernel_name();
     RunDirectory::refuse_if_taken(out_);
-    const Planner planner(scenario_.load(), progress_line());
+    const Planner planner(scenario_.load(), planning_progress());
     if (refuse_small_budget(planner, scenario_.request(), json_))
       return ExitStatus::kBudgetTooSmall;
 

@@ -141,7 +141,10 @@ class SweepCommand : public Command {
     if (!lock) throw BadInput("another command is writing to " + out_.string());
     refuse_taken_directory();  // Somebody may have finished there meanwhile.
 
-    sweep.plan(compare_, threads, progress_line());
+    {
+      const std::jthread heartbeat = planning_heartbeat();
+      sweep.plan(compare_, threads, progress_line());
+    }
     if (simulate_) sweep.simulate(out_ / kRunsDirectory, threads, progress_line());
 
     const Json& findings = sweep.findings();

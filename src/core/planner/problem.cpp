@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "core/base/bytes.h"
+#include "core/scenario/layer_limit.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/moves.h"
 #include "core/scenario/source.h"
@@ -46,6 +47,7 @@ std::vector<std::uint8_t> modes_of(const Scenario& scenario, std::size_t layer) 
   if (!scenario.coding.modes.empty()) return {scenario.coding.modes[layer]};
   std::vector<std::uint8_t> modes(std::max<std::size_t>(scenario.modes.size(), 1));
   std::iota(modes.begin(), modes.end(), 0);
+  std::erase_if(modes, [&](std::uint8_t mode) { return !is_mode_open(scenario, mode, layer); });
   std::ranges::stable_sort(modes, {},
                            [&](std::uint8_t mode) { return scenario.packet_bytes_in(mode); });
   return modes;

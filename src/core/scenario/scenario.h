@@ -13,6 +13,7 @@
 #include "core/channel/loss_model.h"
 #include "core/coding/code.h"
 #include "core/scenario/ladder.h"
+#include "core/scenario/limits.h"
 #include "core/timeline/timeline.h"
 
 namespace layercast::inline scenario {
@@ -78,6 +79,8 @@ struct Video {
   std::string key() const { return streams.front().name.empty() ? "video" : "stream.*"; }
   // What outputs call a layer.
   const char* noun() const { return has_only_renditions() ? "rendition" : "layer"; }
+  // The source packets that a layer may have in its mode.
+  std::uint32_t most_layer_packets = kMaxLayerPackets;
 };
 
 enum class Scheme { kAuto, kSystematic, kPlain };

@@ -5,7 +5,7 @@ import math
 
 from cases.harness.case import TMP, conclude, write
 from cases.harness.claims import layercast, rival
-from cases.harness.commands import call
+from cases.harness.commands import as_json, call
 from cases.harness.tables import record, sum_up
 from cases.marks import case
 from cases.planning.scenarios import LTE, at_min_budget, group, scenario
@@ -66,16 +66,37 @@ def test_unicast_pays_for_a_rare_bad_seat():
     conclude(abs(slots / true - 1) < 0.1, f"{slots:.1f} slots for each phone, for {true:.1f}")
 
 
+def wide_cell(mcs, kbps=500, **keys):
+    return scenario(
+        segment_ms=2000,
+        carrier=LTE | {"mhz": 5, "mcs": mcs},
+        video={"layer_kbps": [kbps]},
+        group=[group("a", 100, sinr_db=30, fading=False)],
+        **keys,
+    )
+
+
 @case("T921")
 def test_ladder_does_not_take_the_limit_on_packets_for_the_budget():
+    alone, both = (as_json("ladder", wide_cell(mcs))["layer_kbps"][0] for mcs in ([20], [4, 20]))
+    record("beside a slow mode", both > 0.99 * alone, (alone, both))
     file = scenario(
-        segment_ms=2000,
-        carrier=LTE | {"mhz": 5, "mcs": [4, 20]},
-        video={"layer_kbps": [500]},
-        group=[group("a", 100, sinr_db=30, fading=False)],
+        budget=20_000,
+        mode=[{"name": "slow", "packet_bytes": 10}, {"name": "fast", "packet_bytes": 20}],
+        video={"layer_kbps": [100]},
+        group=[group("a", 100, loss=0, mode_loss={"fast": 1})],
     )
     done = call("ladder", file)
-    conclude(done.returncode == 2 and "mcs-4" in done.stderr, done.stdout + done.stderr)
+    record("only the slow mode is heard", done.returncode == 2 and "slow" in done.stderr, done)
+    sum_up()
+
+
+@case("V115")
+def test_a_mode_that_no_layer_needs_does_not_limit_the_video():
+    for coding, right in ({}, 0), ({"bearers": "fixed"}, 0), ({"mode": "mcs-4"}, 2):
+        status = call("plan", wide_cell([4, 20], 4000, coding=coding)).returncode
+        record(str(coding), status == right, f"status {status}")
+    sum_up()
 
 
 @case("T714")

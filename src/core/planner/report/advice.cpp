@@ -8,6 +8,7 @@
 #include "core/planner/run/best_bitrate.h"
 #include "core/planner/run/code_choice.h"
 #include "core/planner/run/planner_memory.h"
+#include "core/scenario/layer_limit.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -61,6 +62,8 @@ std::optional<SingleMode> best_single_mode(const Planner& planner) {
   // Under planned events, the best for the whole run may be the best in none of its parts.
   std::vector<std::uint8_t> modes(memory.given().modes.size());
   std::iota(modes.begin(), modes.end(), 0);
+  std::erase_if(modes,
+                [&](std::uint8_t mode) { return !is_mode_open_to_all(memory.given(), mode); });
   if (planner.event_plans().empty())
     modes = plausible_modes(memory.problem(), memory.budgets().own().policy.tables->order());
   std::vector<std::optional<std::uint32_t>> budgets(modes.size());

@@ -38,7 +38,8 @@ struct Contest {
   // For each layer, a stream that looks as good as it does with all below it, times `factor`.
   Scenario with_streams(double factor) const {
     Scenario changed = scenario;
-    changed.video = {.streams = {}};
+    // No rival is held to a limit of this program.
+    changed.video = {.streams = {}, .most_layer_packets = kMaxBudget};
     for (const VideoStream& stream : scenario.video.streams)
       changed.video.streams.push_back({.first = stream.first});
     for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {

@@ -14,6 +14,7 @@
 #include "core/planner/run/risk_aims.h"
 #include "core/planner/run/tolerances.h"
 #include "core/planner/run/usual_spread.h"
+#include "core/scenario/layer_limit.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -168,6 +169,7 @@ SmallestBudget search_from(const Problem& problem, const SlotOrder& order,
 
 // With fewer, some promise would fail in this mode however the losses fall (Markov's inequality).
 double fewest_conceivable(const Problem& problem, std::uint8_t mode) {
+  if (!is_mode_open_to_all(problem.scenario(), mode)) return HUGE_VAL;
   std::vector<double> rates(problem.layers());
   for (const Promise& promise : problem.promises()) {
     double heard = kLeastChance;

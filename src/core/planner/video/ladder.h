@@ -10,8 +10,9 @@ namespace layercast::inline planner {
 // With the uncut video's mean sizes in every segment, and the packets left to the planner.
 Scenario at_mean_sizes(Scenario scenario);
 
-// The limit on a layer's packets holds in every mode.
-std::uint32_t most_layer_bytes(const Scenario& scenario);
+// For the highest ladder: the mode in which the limit on a layer's packets ended it, if not the
+// budget.
+std::optional<std::uint8_t> mode_at_its_limit(const Scenario& steady);
 
 // In the proportions of those, to 0.25%. They have been planned and certified in the scenario's
 // budget. No layer goes beyond that limit. Nothing if no video fits.

@@ -5,6 +5,7 @@
 
 #include "core/base/bytes.h"
 #include "core/coding/plan.h"
+#include "core/scenario/layer_limit.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/schema/schema.h"
 #include "core/scenario/wording.h"
@@ -18,7 +19,7 @@ std::uint32_t smallest_packet_bytes(const Scenario& scenario) {
 }
 
 void check_layer_bytes(const Setting& source, double bytes, const Scenario& scenario) {
-  const std::uint32_t packet_bytes = smallest_packet_bytes(scenario);
+  const std::uint32_t packet_bytes = scenario.packet_bytes;
   const double packets = std::ceil(bytes / packet_bytes);
   if (packets > kMaxLayerPackets) {
     source.refuse("makes a layer of " + to_text(packets) + " packets of " +
@@ -202,6 +203,10 @@ Coding read_coding(const Setting& table, const Scenario& scenario) {
   }
   for (const Setting& mode : for_each_layer(table["mode"], scenario.video)) {
     coding.modes.push_back(static_cast<std::uint8_t>(mode.choice(mode_names(mode, scenario))));
+    if (!is_mode_open(scenario, coding.modes.back(), coding.modes.size() - 1)) {
+      mode.refuse("takes a layer past the limit of " + counted(kMaxLayerPackets, "packet") +
+                  "; use a larger mode or shorter segments");
+    }
   }
   if (scenario.video.capped && !coding.packets.empty())
     table["packets"].refuse("cannot go with video.capped, whose cap is for the planner's packets");
