@@ -7,20 +7,12 @@ each first. Where a fix left something over, the end of its file says what.
 
 - Left over from [B320](bugs/B320-separate-freezes.md)
 
-## A plan that is too small
-
-- [KA6](bugs/KA6-cap-is-an-estimate.md): A live segment within the encoder's cap can be too large
-- [KA7](bugs/KA7-losses-between-certified-points.md): Where losses alternate, only some losses of a range are certified
-- Left over from [L75](bugs/L75-fit-below-the-replay.md)
-
 ## Misses that no fault explains
 
 - [KA9](bugs/KA9-whole-match-failed-isolation.md): In a whole match, hosts that nothing struck missed outcomes
 
 ## A false figure, or a plan that is too large
 
-- [KA12](bugs/KA12-advice-overshoots-on-an-event.md): Advice may overshoot on a planned event
-- [KA13](bugs/KA13-larger-budget-refused.md): A budget above `min_budget` can be refused, or carry less video
 - Left over from [N36](bugs/N36-risk-of-fades-beside-peaks.md), [B71](bugs/B71-faded-sample-of-many-sizes.md), [V23](bugs/V23-stopped-run-airs-again.md),
   [V73](bugs/V73-stop-with-dead-towers.md), [T509](bugs/T509-air-time-lost-while-down.md)
 
@@ -31,7 +23,6 @@ each first. Where a fix left something over, the end of its file says what.
 ## Hangs and lost air time
 
 - [KA20](bugs/KA20-failure-after-the-trial.md): A failure between a run's trial and its air time costs two runs
-- [KA21](bugs/KA21-planning-looks-hung.md): Planning can take many minutes
 - Left over from [P6](bugs/P6-time-lost.md),
   [S552](bugs/S552-status-gives-up-on-a-large-cluster.md)
 
