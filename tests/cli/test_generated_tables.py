@@ -6,7 +6,7 @@ import random
 import re
 import subprocess
 from pathlib import Path
-from typing import Callable
+from typing import Any, Callable, Iterable
 
 import pytest
 
@@ -14,6 +14,8 @@ from program import Program
 
 SEEDS = range(40)
 GROUP = '[[group]]\nname = "a"\nphones = 100\ntarget_layer = 0\n'
+Column = tuple[str, str, list[Any]]
+SUMMARIES: list[tuple[str, Any]] = [("Total", sum), ("Max", max), ("min", min)]
 Reader = Callable[[dict[str, str]], object]
 
 
@@ -21,7 +23,7 @@ class Refused(Exception):
     pass
 
 
-def ask(layercast: Program, *words: object) -> dict:
+def ask(layercast: Program, *words: object) -> Any:
     done = subprocess.run([layercast.path, *map(str, words), "--json"], capture_output=True)
     answer = json.loads(done.stdout)
     if done.returncode == 2:
@@ -33,7 +35,7 @@ def ask(layercast: Program, *words: object) -> dict:
 class Table:
     """Each column has a heading, a unit and cells. The first is a row's name or number."""
 
-    def __init__(self, file: Path, draw: random.Random, columns: list[tuple[str, str, list]]):
+    def __init__(self, file: Path, draw: random.Random, columns: list[Column]):
         self.file = file
         self.ending = draw.choice(["\n", "\r\n", "\r"])
         self.mark = draw.choice(["", "\ufeff"])
@@ -42,7 +44,7 @@ class Table:
         quote = draw.choice(["", "", '"']) if separator in ",;" else ""
         point = draw.choice(".,") if separator == ";" else "."
 
-        def line(cells) -> str:
+        def line(cells: Iterable[object]) -> str:
             return separator.join(f"{quote}{cell}{quote}".replace(".", point) for cell in cells)
 
         headings, units, cells = zip(*columns)
@@ -54,7 +56,7 @@ class Table:
         self.lines += [line(units)] * (draw.random() < 0.3) + rows
         self.has_summary = draw.random() < 0.25
         if self.has_summary:
-            name, figure = draw.choice([("Total", sum), ("Max", max), ("min", min)])
+            name, figure = draw.choice(SUMMARIES)
             self.lines.append(line([name, *(figure(filter(None, each)) for each in cells[1:])]))
 
     def check(self, read: Reader, right: object, true_keys: dict[str, str]) -> None:
@@ -89,7 +91,8 @@ def test_traces(layercast: Program, tmp_path: Path, form: str) -> None:
 
     for draw in map(random.Random, SEEDS):
         lost = [0, *(int(draw.random() < 0.1) for _ in range(draw.randrange(100, 200))), 0]
-        rows = range(len(lost))
+        rows = list(range(len(lost)))
+        own: list[Column]
         if form == "received-seq":
             rows = [row for row in rows if not lost[row]]
             first = draw.randrange(60_000)
@@ -124,7 +127,7 @@ def test_seats(layercast: Program, tmp_path: Path) -> None:
 
     for draw in map(random.Random, SEEDS):
         seats = [draw.randrange(-10, 60) / 2 for _ in range(draw.randrange(4, 12))]
-        cells = list(seats)
+        cells: list[Any] = list(seats)
         for _ in range(draw.randrange(3)):
             cells.insert(draw.randrange(len(cells)), "")
         own = [("SINR", "dB", cells), ("RSRP", "dBm", [draw.randrange(-110, -70) for _ in cells])]

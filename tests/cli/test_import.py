@@ -571,7 +571,7 @@ def test_generated_clips_come_back_frame_for_frame(
     first_try = layercast.start("import", video, "--out", out)
     refusal = first_try.communicate()[1]
     if first_try.returncode != 0:
-        video = mended(refusal)[str(video)]
+        video = Path(mended(refusal)[str(video)])
         layercast("import", video, "--out", out)
     run = tmp_path / "run"
     layercast("simulate", out / "scenario.toml", "--phones=4", "--set=group.*.loss=0", "--out", run)
