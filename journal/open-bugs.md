@@ -13,8 +13,7 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## A false figure, or a plan that is too large
 
-- Left over from [N36](bugs/N36-risk-of-fades-beside-peaks.md), [B71](bugs/B71-faded-sample-of-many-sizes.md), [V23](bugs/V23-stopped-run-airs-again.md),
-  [V73](bugs/V73-stop-with-dead-towers.md), [T509](bugs/T509-air-time-lost-while-down.md)
+- Left over from [N36](bugs/N36-risk-of-fades-beside-peaks.md), [B71](bugs/B71-faded-sample-of-many-sizes.md), [T509](bugs/T509-air-time-lost-while-down.md)
 
 ## A verdict that cannot tell
 
@@ -22,14 +21,8 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Hangs and lost air time
 
-- [KA20](bugs/KA20-failure-after-the-trial.md): A failure between a run's trial and its air time costs two runs
 - Left over from [P6](bugs/P6-time-lost.md),
   [S552](bugs/S552-status-gives-up-on-a-large-cluster.md)
-
-## Security
-
-- [KA22](bugs/KA22-no-key-can-be-revoked.md): No key can be revoked
-- Left over from [X3](bugs/X3-time-from-a-host.md)
 
 ## Unsteady or missing tests
 

@@ -1,6 +1,6 @@
 # KA20: A failure between a run's trial and its air time costs two runs
 
-Status: open, with no case
+Status: open
 Found by: a model's reading of the journal and the manual of c1d3c1c7.
 
 ## What is mended
@@ -10,8 +10,10 @@ It now reads them all, which costs one more reading of those files. `TowersTrial
 
 ## What remains
 
-Both are by reading, and were not reproduced.
+More nodes than a run can spare may fail between its [trial](../taking-the-air.md) and air time. `run` then exits with status 4, and the old run has ended.
+Case KA20 of `tests/cases` shows it, and is expected to fail.
 
-- More nodes than a run can spare may fail between its [trial](../taking-the-air.md) and air time, which costs both runs.
-  Only nodes that hold two runs at once would close that window. That was not built.
-- `stop` fails if two collectors are dead and a fault holds the store down. [Lifting it](../lifted-faults.md) without their record could give a false `kept`.
+No order of steps closes that window. Some message ends the old run, and a node may die just after its last word before that. `run` must then refuse, or air with fewer nodes than it was
+told to need. Nodes that hold two runs at once would shorten the window, and that was not built.
+
+`stop` also fails if two collectors are dead and a fault holds the store down. That is as the manual says: [lifting the fault](../lifted-faults.md) without their record could give a false `kept`.

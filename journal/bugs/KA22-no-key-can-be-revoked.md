@@ -1,11 +1,25 @@
 # KA22: No key can be revoked
 
-Status: open, with no case
+Status: fixed
 Found by: a model's reading of the journal and the manual of c1d3c1c7.
 
-- What happens: No key can be revoked, and hosts are rented machines that are given back. A leaked key can take that host's name at any address, and
-  report for it. The only cure empties every data directory.
-- Sources: docs/cluster.md; journal/registry.md.
-- Tried: Each role may send only its own messages.
-- Fix (not tried): A list of refused names that the operator signs. Let new keys keep the data.
-- It was not reproduced for this page.
+## How it showed
+
+A leaked key can take its host's name at any address. The manual's only cure emptied every data directory, which loses all runs that are not fetched.
+
+## Cause
+
+The manual was wrong. A data directory belongs to the cluster's `id`, and not to its keys.
+
+## Fix
+
+The manual now says to make new keys under the same `id`. The product is unchanged. A list of refused names was not built: it would be a new feature, and a node that
+had missed the list would still admit the key.
+
+## Cost
+
+Every node needs the new files and a restart, between two runs.
+
+## Test
+
+`tests/cases`, case KA22. A host and an operator with the old keys reach no node, an earlier run is fetched whole, and the next goes on air.

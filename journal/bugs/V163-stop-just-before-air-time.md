@@ -13,12 +13,12 @@ Found by: an independent tester, a model.
 
 ## Fix
 
-With nothing on air, `stop` claims only a run that has aired. Storing a blank run lost: a tower that has forgotten an old run's time looks the same,
-so a `stop` with nothing to do would need the store.
+`stop` stores a blank run unless the towers know their run to be over: see [V220](V220-stop-without-the-time.md).
+At first it left the starting run alone, so as not to need the store.
 
 ## Cost
 
-None. As in 0.6.0, such a `stop` leaves the starting run alone, and says that it stopped none.
+That of V220.
 
 ## Test
 

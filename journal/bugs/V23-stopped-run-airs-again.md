@@ -27,6 +27,4 @@ It cannot tell that from an outage of the store, which it must ride out. Those p
 
 `tests/cases`, case V23.
 
-## Still open, with no case
-
-A tower that was down during `stop`, and hears no node that knows of it, still airs the plans on its disk.
+A tower that missed the stop is [V222](V222-tower-misses-a-stop.md).

@@ -13,19 +13,16 @@ Only towers passed a stop on, and they dated the end by when they heard of it.
 
 ## Fix
 
-`run` hears of it from the supervisors: see [V72](V72-faults-after-a-late-stop.md). If no tower answers, `stop` asks the members which segment is on air,
+`run` hears of it from the supervisors: see [V72](V72-faults-after-a-late-stop.md). If no tower answers, `stop` asks the members which segment is on air, or else the hosts,
 and records the end with the collectors itself.
 
 Letting `run` record it lost, since its machine may be gone. So did a mark by a supervisor, which any host's keys could make.
 
 ## Cost
 
-None. Members that have restarted since the towers died know no run time, and the towers then date the end as before.
+If the members have restarted too, `stop` waits up to 1.5 s for the hosts, and takes the latest segment that one names. If only one host answers, it can date the end too early,
+which leaves the run `incomplete`. If no node that runs knows the time, nothing can date the stop, and the towers date it by their return.
 
 ## Test
 
-`tests/cases`, case V73.
-
-## Still open, with no case
-
-If the members have restarted since the towers died, the end is dated by the towers' return.
+`tests/cases`, cases V73 and V73b.

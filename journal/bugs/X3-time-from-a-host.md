@@ -17,21 +17,19 @@ A link takes only the answer to a question of its own. A child's answer can star
 
 That alone left a hole: a host could claim to know the time before the operator had set it, and so start the towers'
 clocks. So a child is asked only when no peer with a vote has had the time for 0.6 s, and the operator now announces
-itself before it has set the time. A clock that rests on a child gives way to the first peer with a vote. A host is
-still believed by a restarted tower that has no other source, and by a relay on the operator's own machine before air
-time.
+itself before it has set the time. A clock that rests on a child gives way to the first peer with a vote. A restarted tower
+that has no other source takes the median of its children's answers. A host is still believed if it is one of only two there, and by a relay on the
+operator's own machine before air time.
+
+A time that a tower or the operator had signed would not do. It is behind by however long the tower was down, and only the hosts know that span.
 
 ## Cost
 
-A restarted tower that has only hosts to ask gets the time 0.6 s later.
+A restarted tower that has only hosts to ask gets the time about 1 s later.
 
 ## Test
 
 `tests/cases`, case X3. `FeedLinkTest.OnlyTheAnswerToItsOwnQuestionTellsTheTime`,
 `FeedLinkTest.AChildIsAskedTheTimeOnlyOnceTheOperatorIsGone` and `Vote.AChildMayStartAClockAndNeverMoveOne`.
 
-## Still open, with no case
-
-- As of c1d3c1c7, by reading, and not reproduced: A restarted tower with no other source believes a host's run time. So one host's key can still take
-  it off air.
-- Fix (not tried): Let hosts pass on only a time that a tower or the operator signed, as a lower bound.
+`FeedLinkTest.ATowerWithOnlyHostsToAskFollowsMostOfThemWhoeverAnswersFirst` checks the median.

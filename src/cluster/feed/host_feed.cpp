@@ -303,6 +303,8 @@ std::vector<ClockReading> HostFeed::readings_for(RunId earlier) const {
   return relay_->run().readings_for(earlier, BootClock::now());
 }
 
+std::optional<RunOnAir> HostFeed::on_air() const { return relay_->run().on_air(BootClock::now()); }
+
 bool HostFeed::predates_start() const { return relay_->run().predates_start(); }
 
 const LeapRecord& HostFeed::leaps() const { return relay_->run().leaps(); }

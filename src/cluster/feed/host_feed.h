@@ -40,7 +40,8 @@ class HostFeed {
   // Nothing until the run time is learnt. After that it lasts, with or without links.
   std::optional<RunClock> clock() const;
 
-  // See KnownRun for these two.
+  // See KnownRun for these three.
+  std::optional<RunOnAir> on_air() const;
   bool predates_start() const;
   std::vector<ClockReading> readings_for(RunId earlier) const;
   // See ClockEstimate for these two.

@@ -37,5 +37,7 @@ inline constexpr Duration kVoteLife = 5 * kTimeQuestionGap / 2;
 // and from its children.
 inline constexpr Duration kWaitBeforeDisk = kSilence;
 inline constexpr Duration kWaitBeforeChildren = kWaitBeforeDisk + 2 * kBeat;
+// From a child's first answer about the time, a tower waits this long for the others'.
+inline constexpr Duration kPollOfChildren = 3 * kBeat;
 
 }  // namespace layercast::inline feed

@@ -86,7 +86,8 @@ class Host final : public Role {
             .standstills = standstills_,
             .most_receivers = run_ ? run_->most_to_restart() : 0,
             .trouble = is_deaf ? "it has no way to a tower" : reporter_.trouble(),
-            .is_deaf = is_deaf};
+            .is_deaf = is_deaf,
+            .run_on_air = feed_.on_air()};
   }
 
   void leave() override {

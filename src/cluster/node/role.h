@@ -74,7 +74,7 @@ struct RoleStatus {
   std::string trouble;
   // Its only trouble is that it does not hear a tower, if it is a host, or else enough members.
   bool is_deaf = false;
-  // A tower's, once it knows that its run is on air.
+  // Once it knows that its run is on air. A member's or host's serves only to date a `stop`.
   std::optional<RunOnAir> run_on_air;
   // A tower's: its run is blank, so the one before was stopped.
   bool stopped = false;

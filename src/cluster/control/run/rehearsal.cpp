@@ -191,6 +191,7 @@ class Rehearsal {
     const Subscription looks = loop_.every(kBeat, [&] {
       if (stopped_) collection.wait_at_most(kWaitWhenReplaced);
       if (events_.awake(run_time()) && writer_) writer_->save_soon();
+      if (replaced_) return;
       for (const std::string& news : air.look(monitor_.nodes(), run_time())) {
         options_.announce(news);
       }
@@ -347,6 +348,7 @@ class Rehearsal {
   Readiness nodes() const { return readiness(monitor_.nodes(), run_.settings().id, spare_hosts_); }
 
   void refuse_if_replaced() const {
+    if (stopped_) throw MachineFailure("the run was stopped before air time");
     if (replaced_) throw MachineFailure("another run has taken the cluster before air time");
   }
 

@@ -39,18 +39,14 @@ class Stop {
         supervisors_(network_, cluster.layout()) {}
 
   std::optional<RunId> carry_out() {
-    const bool hears_both = loop_.run_until(
-        [this] { return std::ranges::all_of(towers_, &NodeState::reachable); }, kTimeToAnswer);
+    const bool hears_both = hears_all(monitor_);
     const NodeState* on_air = tower_on_air(towers_);
     if (on_air != nullptr && !on_air->status.stopped) stopped_ = on_air->status.run;
 
     supervisors_.stop_faults();
-    if (hears_both && on_air == nullptr) {
-      // A run that has yet to air may already have told its towers the time.
-      const auto has_aired = [this](const NodeState& tower) {
-        return tower.status.serial == serial_at_towers() && tower.status.airing.next_slot > 0;
-      };
-      if (std::ranges::any_of(towers_, has_aired)) supervisors_.claim(serial_at_towers());
+    const bool is_over = on_air == nullptr && has_left_the_air();
+    if (hears_both && is_over) {
+      supervisors_.claim(highest(&RoleStatus::serial));
       await_supervisors();
       // An earlier attempt may have left this undone.
       await_towers(std::numeric_limits<std::uint64_t>::max(), [](const NodeState& tower) {
@@ -58,7 +54,7 @@ class Stop {
       });
       return std::nullopt;
     }
-    const std::uint64_t serial = store_blank_run();
+    const std::uint64_t serial = store_blank_run(/*asks_which=*/on_air == nullptr && !is_over);
     // A run whose towers play on keeps its say over the faults to come.
     await_towers(serial, &NodeState::reachable);
     supervisors_.claim(serial);
@@ -70,20 +66,48 @@ class Stop {
   }
 
  private:
-  std::uint64_t serial_at_towers() const {
+  std::uint64_t highest(std::uint64_t RoleStatus::*field) const {
     std::uint64_t serial = 0;
-    for (const NodeState& tower : towers_) serial = std::max(serial, tower.status.highest_serial);
+    for (const NodeState& tower : towers_) serial = std::max(serial, tower.status.*field);
     return serial;
+  }
+
+  // Of the towers' latest run, which none has on air. One whose time they lack airs once they are
+  // told it.
+  bool has_left_the_air() const {
+    const bool has_a_run = highest(&RoleStatus::highest_serial) > 0;
+    return std::ranges::any_of(towers_, [&](const NodeState& tower) {
+      return tower.reachable && tower.status.serial == highest(&RoleStatus::serial) &&
+             (!has_a_run || tower.status.stopped || tower.status.airing.next_slot > 0);
+    });
+  }
+
+  // By the members' time, or else by the hosts'. No host can make it less than another says.
+  std::optional<std::uint32_t> segments_begun(RunId run) {
+    std::optional<std::uint32_t> begun;
+    const auto hear = [&](const NodeState& state) {
+      if (const auto& aired = state.status.run_on_air) {
+        begun = std::max(begun.value_or(0), aired->segment + 1);
+      }
+    };
+    std::ranges::for_each(members_.nodes(), hear);
+    if (begun) return begun;
+    const StatusMonitor hosts(network_, {.nodes = cluster_.layout().with_role(RoleKind::kHost)});
+    hears_all(hosts);
+    for (const NodeState& host : hosts.nodes()) {
+      if (host.status.run == run) hear(host);
+    }
+    return begun;
+  }
+
+  bool hears_all(const StatusMonitor& monitor) {
+    return loop_.run_until(
+        [&] { return std::ranges::all_of(monitor.nodes(), &NodeState::reachable); }, kTimeToAnswer);
   }
 
   // In a tower's place, which would date the end by its own return.
   void record_the_end(RunId run) {
-    std::optional<std::uint32_t> before;
-    for (const NodeState& member : members_.nodes()) {
-      if (const auto& aired = member.status.run_on_air) {
-        before = std::max(before.value_or(0), aired->segment + 1);
-      }
-    }
+    const std::optional<std::uint32_t> before = segments_begun(run);
     if (!before) return;
     const Incarnation record{.run = run,
                              .host = kFirstTowerWriter,
@@ -93,12 +117,12 @@ class Stop {
     loop_.run_until([&] { return courier.receipts() >= kCopiesToAcknowledge; }, kTimeToAnswer);
   }
 
-  std::uint64_t store_blank_run() {
-    std::uint64_t serial = serial_at_towers();
-    const bool hears_a_tower = std::ranges::any_of(towers_, &NodeState::reachable);
+  // The store can say which run that stops, where the towers cannot.
+  std::uint64_t store_blank_run(bool asks_which) {
+    std::uint64_t serial = highest(&RoleStatus::highest_serial);
     StoreClient store(cluster_.layout(), cluster_.keys_of(kOperator));
     const auto job = [&] {
-      if (!hears_a_tower) {
+      if (asks_which) {
         const std::vector<KeptRun> runs = store.runs(patience_);
         if (!runs.empty() && !runs.back().blank && !runs.back().collected)
           stopped_ = runs.back().id;

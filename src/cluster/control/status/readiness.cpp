@@ -106,8 +106,9 @@ Readiness readiness(std::span<const NodeState> nodes, RunId run, std::uint32_t s
   result.missing = fmt::to_string(fmt::join(missing, ", "));
   result.awaited = fmt::to_string(fmt::join(names, ", "));
   for (const auto& [role, unready] : by_role) {
-    // The store shows that it is ready by taking the run.
-    if (role != RoleKind::kStore && unready.count > spares_of(role)) result.enough = false;
+    // The store shows that it is ready by taking the run. But a hindered member may still vote.
+    const bool is_counted = role != RoleKind::kStore || unready.hindered != nullptr;
+    if (is_counted && unready.count > spares_of(role)) result.enough = false;
     if (result.obstacle.empty() && unready.hindered != nullptr && unready.lost > spares_of(role)) {
       result.obstacle = with_its_like(*unready.hindered, nodes, run);
     }
@@ -149,6 +150,7 @@ std::vector<NodeState> once_lifted(std::vector<NodeState> nodes, const IsStruck&
     } else if (state.status.is_deaf &&
                (state.node.role == RoleKind::kHost ? lacks_towers : lacks_members)) {
       state.status.trouble.clear();
+      state.status.ready = true;
     }
   }
   return nodes;

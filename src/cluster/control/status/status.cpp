@@ -70,7 +70,7 @@ void drop_what_other_roles_say(RoleKind role, wire::NodeStatus& status) {
     status.clear_on_air();
     status.clear_stopped();
   }
-  if (role != RoleKind::kTower && role != RoleKind::kStore) status.clear_run_on_air();
+  if (role == RoleKind::kCollector) status.clear_run_on_air();
   if (role != RoleKind::kHost) {
     status.clear_standstills();
     status.clear_most_receivers();

@@ -104,7 +104,9 @@ void FeedLink::take(const TimeAnswer& answer, RunId run, Instant now) {
   const auto question = std::ranges::find(unanswered, answer.asked);
   if (question == unanswered.end()) throw BadInput("an answer came with no question");
   unanswered.erase(unanswered.begin(), question + 1);
-  if (run_.fixed() && run == run_.timed().id) run_.learn(answer, now, {link_->peer(), rank()});
+  if (!run_.fixed() || run != run_.timed().id) return;
+  if (peer_ == Peer::kChild) return run_.learn_from_child(answer, now, link_->peer());
+  run_.learn(answer, now, {link_->peer(), rank()});
 }
 
 void FeedLink::take(const ClockReading& reading, RunId run) {

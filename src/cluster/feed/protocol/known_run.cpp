@@ -102,6 +102,7 @@ void KnownRun::keep_time_of(TimedRun run) {
   earlier_.clear();
   timed_ = run;
   estimate_ = {};
+  poll_ = {};
   time_source_at_ = BootClock::now();
 }
 
@@ -120,6 +121,11 @@ void KnownRun::learn(const TimeAnswer& answer, Instant now, TimeSource source) {
   if (is_blank()) return;
   spdlog::info("the run time is {:.3f} s", to_seconds(clock()->at_most(now)));
   handlers_.time_learnt();
+}
+
+void KnownRun::learn_from_child(const TimeAnswer& answer, Instant now, const std::string& child) {
+  const auto taken = is_tower_ && !kept_clock() ? poll_.hear(child, answer, now) : answer;
+  if (taken) learn(*taken, now, {child, TimeRank::kHearsay});
 }
 
 std::vector<ClockReading> KnownRun::readings_for(RunId earlier, Instant now) const {

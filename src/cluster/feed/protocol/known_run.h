@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "cluster/feed/clock/clock_estimate.h"
+#include "cluster/feed/clock/time_poll.h"
 #include "cluster/feed/protocol/feed_schedule.h"
 #include "cluster/feed/uplink/tree.h"
 #include "cluster/layout/signer.h"
@@ -79,6 +80,8 @@ class KnownRun {
 
   // The answer must be about the timed run.
   void learn(const TimeAnswer& answer, Instant now, TimeSource source = {});
+  // The same for a child's, which by itself does not start a tower's clock: see TimePoll.
+  void learn_from_child(const TimeAnswer& answer, Instant now, const std::string& child);
 
   // In the time of the timed run, or of an earlier one that the towers remember.
   std::vector<ClockReading> readings_for(RunId earlier, Instant now) const;
@@ -125,6 +128,7 @@ class KnownRun {
   std::shared_ptr<const FixedRun> fixed_;
   TimedRun timed_;
   ClockEstimate estimate_;
+  TimePoll poll_;
   Duration kept_since_{};
   Instant time_source_at_;
   RunId unstarted_ = 0;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <array>
+#include <random>
 #include <set>
 
 #include "cluster/control/status/health.h"
@@ -105,6 +107,40 @@ TEST_F(SoundCluster, IsHealthyUntilARoleLacksMoreThanItsSpares) {
     EXPECT_THAT(obstacles_among(nodes, 1), testing::ElementsAre(testing::HasSubstr(role)));
     state(role + "-2").status.trouble.clear();
   }
+}
+
+TEST_F(SoundCluster, StatusAgreesWithTheTrialUnderAnyMixOfFaults) {
+  const std::vector<NodeState> sound = nodes;
+  std::mt19937 random(59);
+  std::array<int, 2> answers{};
+  for (int mix = 0; mix < 20'000; ++mix) {
+    nodes = sound;
+    std::set<std::string> struck;
+    std::string faults;
+    for (NodeState& one : nodes) {
+      const auto fault = random() % 12;
+      faults += fault < 4 ? std::to_string(fault) : "-";
+      if (fault < 2) one = {.node = one.node};
+      if (fault == 1) struck.insert(one.node.name());
+      if (fault == 2) one.status.trouble = "its disk is full";
+      if (fault == 3 && one.node.role != RoleKind::kCollector) {
+        deafen(one.node.name());
+        one.status.ready = one.node.role != RoleKind::kStore;
+      }
+    }
+    const auto is_struck = [&](const Node& node) { return struck.contains(node.name()); };
+    // `run` learns this by asking the store.
+    const auto members =
+        std::ranges::count_if(after_trial(nodes, kNext, is_struck), [](const NodeState& one) {
+          return one.node.role == RoleKind::kStore && one.reachable &&
+                 (!one.status.is_deaf || one.status.trouble.empty());
+        });
+    const Readiness trial = for_the_next(struck);
+    const bool starts = trial.enough && trial.obstacle.empty() && members >= kStores - 1;
+    ASSERT_EQ(obstacles_among(once_lifted(nodes, is_struck), 2).empty(), starts) << faults;
+    ++answers.at(starts ? 1 : 0);
+  }
+  EXPECT_THAT(answers, testing::Each(testing::Gt(2000)));
 }
 
 TEST_F(SoundCluster, StartsWithOneHinderedTowerButNotWithTwo) {

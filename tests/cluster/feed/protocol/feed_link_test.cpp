@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "cluster/feed/timing.h"
 #include "cluster/layout/signer.h"
 #include "core/scenario/load.h"
 #include "support/test_cluster.h"
@@ -219,6 +220,28 @@ TEST_F(FeedLinkTest, OnlyTheOperatorCanSayThatARunHasYetToStart) {
   EXPECT_TRUE(run.predates_start());
 }
 
+TEST_F(FeedLinkTest, ATowerWithOnlyHostsToAskFollowsMostOfThemWhoeverAnswersFirst) {
+  RunId id = 1;
+  for (const auto& [least, most] : {std::pair{1000s, 1000s}, {1s, 1s}, {0s, 1000s}}) {
+    for (int wrong = 0; wrong < 3; ++wrong) {
+      run.offer(settings_of(++id));
+      const Instant start = BootClock::now() - 50s;
+      for (const Duration time : {Duration(50s), 50s + kPollOfChildren}) {
+        EXPECT_FALSE(run.clock());
+        const Instant now = start + time;
+        for (int host = 0; host < 3; ++host) {
+          const TimeAnswer answer =
+              host == wrong ? TimeAnswer{now, least, most} : TimeAnswer{now, time, time};
+          run.learn_from_child(answer, now, "host-" + std::to_string(host + 1));
+        }
+      }
+      ASSERT_TRUE(run.clock());
+      EXPECT_GT(run.clock()->at_least(start + 51s), 50999ms);
+      EXPECT_LT(run.clock()->at_most(start + 51s), 51001ms);
+    }
+  }
+}
+
 TEST_F(FeedLinkTest, AChildIsAskedTheTimeOnlyOnceTheOperatorIsGone) {
   link_to(kOperator, FeedLink::Peer::kParent).say(1, Hello{});
   const Instant later = BootClock::now() + 1h;
@@ -230,7 +253,9 @@ TEST_F(FeedLinkTest, AChildIsAskedTheTimeOnlyOnceTheOperatorIsGone) {
 
   links.pop_front();
   tend_all(later + 2h);
-  EXPECT_TRUE(child.last_asked());
+  ASSERT_TRUE(child.last_asked());
+  child.say(1, TimeAnswer{*child.last_asked(), 1000s, 1000s});
+  EXPECT_FALSE(run.clock());
 }
 
 }  // namespace
