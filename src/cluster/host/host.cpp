@@ -126,6 +126,9 @@ class Host final : public Role {
       return say_goodbye();
     }
     if (settings.id != run_id_) remember_unconfirmed(settings);
+    if (settings.id != run_id_ && run_ && run_->has_begun() && !run_->is_over()) {
+      reporter_.mark_run_ended(run_id_, run_->first_unsealed());
+    }
     if (settings.id != run_id_ && was_long_away()) reporter_.retire_enrolment();
     run_.reset();
     feed_failures_.reset();

@@ -76,6 +76,7 @@ class HostRun {
 
   const Timeliness& timeliness() const { return timeliness_; }
   bool has_begun() const { return clock_.has_value(); }
+  std::uint32_t first_unsealed() const { return unsealed_; }
   bool is_ready() const { return is_over() || pool_->is_ready(); }
   std::string obstacle() const { return is_over() ? "" : pool_->obstacle(); }
   std::uint32_t most_to_restart() const { return is_over() ? 0 : pool_->most_to_restart(); }

@@ -78,6 +78,8 @@ struct RoleStatus {
   std::optional<RunOnAir> run_on_air;
   // A tower's: its run is blank, so the one before was stopped.
   bool stopped = false;
+  // A member's: the run that it knows to be past its last block.
+  RunId finished_run = 0;
 };
 
 // From the request to end. It is less than a supervisor waits.

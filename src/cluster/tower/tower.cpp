@@ -81,7 +81,8 @@ class Tower : public Role {
     const Duration now = saved->clock.at_most(BootClock::now());
     const std::int64_t begun =
         now < Duration::zero() ? 0 : now / left.scenario.times().frame_length() + 1;
-    if (begun < left.scenario.segments) reporter_.mark_run_ended(left.id, begun);
+    if (now >= left.scenario.deadline_of(left.scenario.segments - 1)) return;
+    reporter_.mark_run_ended(left.id, std::min<std::int64_t>(begun, left.scenario.segments));
   }
 
   // `stop` returns once it sees a blank run's.

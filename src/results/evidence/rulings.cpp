@@ -22,9 +22,6 @@ Rulings::Rulings(const RunSettings& settings, const Holdings& holdings,
   const bool heeds_starts = format_of_run(records.incarnations) > kFormatOf06;
   for (const Incarnation& record : records.incarnations) {
     if (record.host < kFirstTowerWriter) continue;
-    if (record.mark && record.mark->ended_before) {
-      ended_before_ = std::min(ended_before_, *record.mark->ended_before);
-    }
     // One that starts after the run may have been restored since.
     if (heeds_starts && record.first_segment < settings.scenario.segments) {
       segments_come_ = std::max(segments_come_, record.first_segment);
@@ -40,10 +37,6 @@ Rulings::Rulings(const RunSettings& settings, const Holdings& holdings,
 
 SegmentOutcomes Rulings::on(std::uint32_t segment, SegmentClaims claims,
                             const Consult& consult) const {
-  // The other tower may have gone on.
-  if (segment >= ended_before_ && claims.towers.maybe_sent.empty()) {
-    return {.segment = segment, .hosts = std::vector<HostOutcomes>(settings_.hosts)};
-  }
   std::set<int> earlier = claims.formats.empty() ? formats_ : claims.formats;
   const int format = earlier.empty() ? kReportFormat : *earlier.begin();
   earlier.erase(earlier.lower_bound(kOldestFormatOfTodaysRule), earlier.end());

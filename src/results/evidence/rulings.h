@@ -65,8 +65,6 @@ class Rulings {
   std::uint32_t segments_reported_ = 0;
   // Some report shows that the run lasted for so many segments.
   std::uint32_t segments_come_ = absences_.segments_recorded();
-  // The earliest Incarnation::Mark::ended_before.
-  std::uint32_t ended_before_ = settings_.scenario.segments;
 };
 
 }  // namespace layercast::inline results

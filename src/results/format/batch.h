@@ -136,7 +136,8 @@ struct Incarnation {
     // A supervisor's: the node whose fault another command had lifted while the run was on air.
     std::string fault_lifted_at;
     std::optional<FaultRecord> fault;
-    // A tower's: the run was stopped or replaced before this segment's air time.
+    // A tower's: the run was stopped or replaced before this segment's air time. A host's: it then
+    // left the run, with this segment still to seal.
     std::optional<std::uint32_t> ended_before;
     // As Batch::short_of_memory, at a time when it had sealed or owed every earlier segment.
     std::optional<std::uint32_t> short_of_memory_before;

@@ -46,7 +46,9 @@ OutcomeReader::OutcomeReader(const RunDirectory& run)
   Contents readings = contents_of(kFirstReading);
   records.claims.readings = std::move(readings.claims.readings);
   records_damaged_ = records.is_damaged || readings.is_damaged || reports_.may_lack_any();
-  rulings_.emplace(settings_, reports_.holdings(), records.claims, [this](std::uint32_t segment) {
+  const Holdings& holdings = reports_.holdings();
+  end_.emplace(settings_.scenario, holdings, records.claims.incarnations);
+  rulings_.emplace(settings_, holdings, records.claims, [this](std::uint32_t segment) {
     Contents contents = peek(segment);
     inquest_damaged_ = inquest_damaged_ || contents.is_damaged;
     return contents.is_damaged ? SegmentClaims() : std::move(contents.claims);
@@ -54,6 +56,9 @@ OutcomeReader::OutcomeReader(const RunDirectory& run)
 }
 
 SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
+  if (end_->never_aired(segment)) {
+    return {.segment = segment, .hosts = std::vector<HostOutcomes>(settings_.hosts)};
+  }
   Contents contents = contents_of(segment);
   std::vector<Batch>& batches = contents.claims.batches;
   std::erase_if(batches, [&](const Batch& batch) {

@@ -10,6 +10,7 @@
 
 #include "core/base/ranges.h"
 #include "results/evidence/rulings.h"
+#include "results/evidence/run_end.h"
 #include "results/storage/report_union.h"
 
 namespace layercast::inline results {
@@ -40,6 +41,7 @@ class OutcomeReader {
   // The same for a batch or a tower's record.
   std::uint32_t segments_aired() const { return rulings_->segments_recorded(); }
   const SupervisorsWord& supervisors() const { return rulings_->supervisors(); }
+  const RunEnd& end() const { return *end_; }
   const Damage& damage() const { return damage_; }
 
  private:
@@ -61,6 +63,7 @@ class OutcomeReader {
   bool records_damaged_ = false;
   // A damaged segment was among those from which LostHosts rules on all others.
   bool inquest_damaged_ = false;
+  std::optional<RunEnd> end_;
   std::optional<Rulings> rulings_;
 };
 

@@ -22,6 +22,7 @@ class ReadAhead {
   // Keeps a reference to the directory. Throws as OutcomeReader does.
   ReadAhead(const RunDirectory& run, Extent extent);
 
+  const RunEnd& end() const { return readers_.front().end(); }
   const SupervisorsWord& supervisors() const { return readers_.front().supervisors(); }
   std::uint32_t segments() const { return segments_; }
   std::uint32_t segments_reported() const { return readers_.front().segments_reported(); }

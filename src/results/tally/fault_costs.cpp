@@ -48,7 +48,8 @@ FaultCosts::FaultCosts(const RunSettings& settings, const Bands& bands,
   }
 }
 
-void FaultCosts::add(const SegmentOutcomes& outcomes, const SentLayers& sent, bool was_cut_short) {
+void FaultCosts::add(const SegmentOutcomes& outcomes, const SentLayers& sent, bool was_cut_short,
+                     bool is_unfinished) {
   segment_ = outcomes.segment;
   of_the_air_.reset();
   for (std::uint32_t host = 0; host < outcomes.hosts.size(); ++host) {
@@ -74,7 +75,7 @@ void FaultCosts::add(const SegmentOutcomes& outcomes, const SentLayers& sent, bo
       ++cost.causes[cause];
       if (outcome.layer < band.needs) ++cost.missed[band.group].causes[cause];
     }
-    if (!seats.empty()) continue;
+    if (!seats.empty() || is_unfinished) continue;
     if (was_cut_short && !written_off_.contains(host) && blame(kUnreported, host).empty()) continue;
     for (std::size_t seat = 0; seat < bands_.of_host(host).size(); ++seat) {
       FaultCost& cost = charge(kUnreported, host, seat);

@@ -75,8 +75,9 @@ class FaultCosts {
              const std::set<std::uint32_t>& written_off, Extent extent, std::uint32_t aired);
 
   // Takes the segments in order, from 0. What one lacks because the run `was_cut_short` needs no
-  // other explanation.
-  void add(const SegmentOutcomes& outcomes, const SentLayers& sent, bool was_cut_short);
+  // other explanation, and gets none if RunEnd calls it unfinished.
+  void add(const SegmentOutcomes& outcomes, const SentLayers& sent, bool was_cut_short,
+           bool is_unfinished);
 
   // For each fault of the log, all the harm in which it had a part.
   std::vector<std::optional<FaultCost>> costs() const;

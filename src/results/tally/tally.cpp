@@ -56,11 +56,11 @@ Tally::Tally(const RunSettings& settings, const Bands& bands, std::set<std::uint
   }
 }
 
-void Tally::add(const SegmentOutcomes& outcomes, const SentLayers& sent) {
+void Tally::add(const SegmentOutcomes& outcomes, const SentLayers& sent, bool is_unfinished) {
   histories_.follow_movers();
   for (std::uint32_t host = 0; host < outcomes.hosts.size(); ++host) {
     if (outcomes.hosts[host].seats.empty()) {
-      count_unreported(host);
+      count_unreported(host, !is_unfinished && written_off_.contains(host));
     } else {
       count_reported(host, outcomes.hosts[host]);
     }
@@ -101,8 +101,7 @@ void Tally::count_reported(std::uint32_t host, const HostOutcomes& outcomes) {
   histories_.add(host, seats);
 }
 
-void Tally::count_unreported(std::uint32_t host) {
-  const bool written_off = written_off_.contains(host);
+void Tally::count_unreported(std::uint32_t host, bool written_off) {
   for (const std::uint16_t band : bands_.of_host(host)) {
     ++(written_off ? cells_[band].others.written_off : cells_[band].others.unreported);
   }

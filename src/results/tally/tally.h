@@ -74,8 +74,8 @@ class Tally {
   // Keeps references to the first two. These hosts' unreported outcomes count as not reached.
   Tally(const RunSettings& settings, const Bands& bands, std::set<std::uint32_t> written_off);
 
-  // Takes the segments in order, from 0.
-  void add(const SegmentOutcomes& outcomes, const SentLayers& sent);
+  // Takes the segments in order, from 0. No write-off covers one that RunEnd calls unfinished.
+  void add(const SegmentOutcomes& outcomes, const SentLayers& sent, bool is_unfinished = false);
   // In order too. The intervals allow for the rare misses that the plans leave open.
   void add_plan(const Plan& plan) { rare_misses_.add(plan); }
 
@@ -91,7 +91,7 @@ class Tally {
   };
 
   void count_reported(std::uint32_t host, const HostOutcomes& outcomes);
-  void count_unreported(std::uint32_t host);
+  void count_unreported(std::uint32_t host, bool written_off);
   Counts empty_cell(std::size_t band, const SentLayers& sent);
   TimeBucket& current_bucket();
   std::vector<Counts> close_cells(const SentLayers& sent, Counts& all);

@@ -24,7 +24,7 @@ class Evidence {
         verdict_(verdict),
         shed_(run.settings().scenario.groups.size()) {}
 
-  void add(const SegmentOutcomes& outcomes, const std::optional<Plan>& plan) {
+  void add(const SegmentOutcomes& outcomes, const std::optional<Plan>& plan, bool is_unfinished) {
     const Range segment = Range::only(outcomes.segment);
     std::set<PlanDigest> plans = outcomes.plans_heard;
     if (plan) {
@@ -43,7 +43,8 @@ class Evidence {
       all_absent =
           all_absent && host.seats.size() == assignment.seats(index) &&
           std::ranges::find(host.seats, Absence::kPresent, &Outcome::absent) == host.seats.end();
-      if (host.seats.size() < assignment.seats(index) && !written_off_.contains(index)) {
+      if (host.seats.size() < assignment.seats(index) &&
+          (is_unfinished || !written_off_.contains(index))) {
         verdict_.unreported[index].add(segment);
       }
       if (host.is_lost) verdict_.gone[index].add(segment);
@@ -169,6 +170,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   }
   verdict.knows_faults = verdict.knows_restarts || supervisors.tells_of_every_fault;
   verdict.cut_short = segments_cut_short(settings, reader, verdict.log);
+  verdict.cut_short.add(reader.end().unfinished());
   Evidence evidence(run, verdict);
   const ModeMix mix = mix_of(run, reader.segments());
   Bands bands(settings, mix);
@@ -183,10 +185,13 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
     const SentLayers sent =
         plan ? SentLayers(run.settings().scenario.video, plan->allocation) : SentLayers();
     bands.turn_to(segment);
-    tally.add(outcomes, sent);
+    const bool is_unfinished = reader.end().unfinished().contains(segment);
+    tally.add(outcomes, sent, is_unfinished);
     if (plan) tally.add_plan(*plan);
-    if (!settings.simulated) faults.add(outcomes, sent, verdict.cut_short.contains(segment));
-    evidence.add(outcomes, plan);
+    if (!settings.simulated) {
+      faults.add(outcomes, sent, verdict.cut_short.contains(segment), is_unfinished);
+    }
+    evidence.add(outcomes, plan, is_unfinished);
     progress("Judging segments", segment + 1, segments);
   }
 

@@ -105,3 +105,49 @@ def test_a_host_that_dies_just_after_the_trial_leaves_one_run_on_air():
     new.goes_on_air()
     on_air = as_json("status", cluster.path)["run"]
     conclude(on_air, f"on air: {on_air}; the new run said: {new.said[-200:]}")
+
+
+@fault_case("V182", cores=1)
+def test_a_stopped_run_expires_once_it_is_fetched():
+    """Nothing fails, and every host has delivered all that it will ever have.
+
+    With --control, the run plays to its end.
+    """
+    cluster = small_cluster(2, FOUR_PHONES).start().serving()
+    run = cluster.run("match", f"--segments={3 if CONTROL else 60}").on_air()
+    run.at(3.5)
+    if not CONTROL:
+        stop(cluster)
+    run.result()
+    cluster.fetch("match", "--wait=1")
+    need(cluster.runs()[run_id("match")]["collected"], "it was not collected")
+    for number in range(4):
+        later = cluster.run(f"later-{number}", "--segments=1").result()
+        need(later["unreported"] == 0, "not whole")
+    conclude(run_id("match") not in cluster.runs(), f"it keeps {len(cluster.runs())} runs")
+
+
+@fault_case("V187", cores=1)
+def test_stop_names_no_run_that_had_played_to_its_end():
+    """Nobody has fetched it, and both towers are down.
+
+    With --control, they are up.
+    """
+    cluster = small_cluster(1, FOUR_PHONES).start().serving()
+    run = cluster.run("match", "--segments=1").on_air()
+    run.kill()
+    run.at(6)
+    if not CONTROL:
+        cluster.stop(*TOWERS)
+    stopped = stop(cluster)
+    conclude(stopped is None, f"it says that it stopped {stopped}")
+
+
+@fault_case("V189", cores=1)
+def test_a_fetch_knows_of_a_stop_in_the_last_segment():
+    cluster = small_cluster(1, FOUR_PHONES).start().serving()
+    run = cluster.run("match", "--segments=1", "--set=segment_ms=10000").on_air()
+    need(stop(cluster), "nothing was stopped")
+    run.kill()
+    said = cluster.fetch("match").said
+    conclude("left the air before its end" in said, said)

@@ -14,6 +14,7 @@
 #include "results/evidence/gaps.h"
 #include "results/evidence/host_clocks.h"
 #include "results/evidence/lost_hosts.h"
+#include "results/evidence/run_end.h"
 
 namespace layercast::inline control {
 namespace {
@@ -68,6 +69,10 @@ struct ReadBack {
   bool reaches_the_end = false;
 };
 
+RunEnd end_in(const ReportStore& reports, const RunSettings& settings) {
+  return {settings.scenario, reports.holdings(settings.id), incarnations_in(reports, settings.id)};
+}
+
 ReadBack read_reports(const RunDirectory& run) {
   const ReportStore reports(run.outcomes_file(), ReportStore::Access::kReadOnly);
   ReadBack found{.hosts_owing = hosts_that_owe(reports, run.settings()),
@@ -78,6 +83,12 @@ ReadBack read_reports(const RunDirectory& run) {
   }
   // No host may be left to report the last segment.
   found.reaches_the_end |= found.hosts_owing.empty() && found.has_a_towers_last_word;
+  if (const RunEnd end = end_in(reports, run.settings()); end.is_early()) {
+    found.reaches_the_end = found.has_a_towers_last_word = true;
+    for (const auto& [host, segments] : unreported_segments(reports, run.settings())) {
+      if (segments.shared_with(end.due_from(host)).empty()) found.hosts_owing.erase(host);
+    }
+  }
   return found;
 }
 
@@ -99,16 +110,8 @@ bool says_that_collectors_forgot(const Report& report) {
   return record.unsaved && record.unsaved->host == kEveryHost;
 }
 
-bool has_ended_early(const ReportStore& reports, RunId run) {
-  return std::ranges::any_of(incarnations_in(reports, run), [](const Incarnation& record) {
-    return record.host >= kFirstTowerWriter && record.mark && record.mark->ended_before;
-  });
-}
-
-// For a run that is not among the store's `runs`: a tower saw it end, or another has begun since.
-bool is_lost_run_over(const RunDirectory& run, StoreClient& store, std::span<const KeptRun> runs) {
-  const ReportStore reports(run.outcomes_file(), ReportStore::Access::kReadOnly);
-  if (has_ended_early(reports, run.settings().id)) return true;
+// For a run that is not among the store's `runs`: another has begun since.
+bool is_lost_run_over(StoreClient& store, std::span<const KeptRun> runs) {
   const RunNews news = store.news_for(std::numeric_limits<std::uint64_t>::max(), kDeclaring);
   return !runs.empty() && runs.back().serial == news.begun;
 }
@@ -154,7 +157,7 @@ std::optional<std::string> note_copy(const RunDirectory& run, const Copy& copy,
   const bool has_plans =
       is_stored || is_deleted || (copy.offered && copy.plans >= store.count_plans(id, kDeclaring));
   const bool is_over = found->reaches_the_end || is_deleted ||
-                       (is_stored ? id != runs.back().id : is_lost_run_over(run, store, runs));
+                       (is_stored ? id != runs.back().id : is_lost_run_over(store, runs));
   const bool has_all = is_over && copy.of_all_collectors;
   // A write-off also gives up the towers' last records.
   const std::set<std::uint32_t> written_off = run.written_off();
@@ -290,7 +293,7 @@ Copy Collection::await_reports(Instant due, const StopRequest& stop, const Progr
     if (!is_last_look && !looks.is_due(began)) continue;
     if (!reports) reports.emplace(run_.outcomes_file(), ReportStore::Access::kReadOnly);
     const auto before = std::exchange(owed, unreported_segments(*reports, run_.settings()));
-    if (if_cut_short_ && has_ended_early(*reports, run_.settings().id)) {
+    if (if_cut_short_ && end_in(*reports, run_.settings()).is_early()) {
       wait_at_most(std::exchange(if_cut_short_, nullptr)());
     }
     const bool has_all = mirror_.has_all();

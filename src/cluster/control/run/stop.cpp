@@ -133,6 +133,9 @@ class Stop {
     Worker worker(loop_);
     worker.submit(job, [&] { stored = true; });
     while (!loop_.run_until([&] { return stored; }, patience_)) continue;
+    for (const NodeState& member : members_.nodes()) {
+      if (asks_which && stopped_ == member.status.finished_run) stopped_.reset();
+    }
     if (stopped_ && std::ranges::none_of(towers_, &NodeState::reachable)) record_the_end(*stopped_);
     return serial;
   }

@@ -71,6 +71,7 @@ void drop_what_other_roles_say(RoleKind role, wire::NodeStatus& status) {
     status.clear_stopped();
   }
   if (role == RoleKind::kCollector) status.clear_run_on_air();
+  if (role != RoleKind::kStore) status.clear_finished_run();
   if (role != RoleKind::kHost) {
     status.clear_standstills();
     status.clear_most_receivers();
@@ -113,6 +114,7 @@ void StatusService::publish() {
   message.set_is_deaf(status.is_deaf);
   message.set_ready(status.ready);
   message.set_obstacle(status.obstacle);
+  message.set_finished_run(status.finished_run);
   message.set_trouble(status.trouble);
   message.set_stopped(status.stopped);
   if (status.run_on_air) {
@@ -230,6 +232,7 @@ void StatusMonitor::hear(NodeState& state, std::string_view message) {
   now.status.on_air = heard.on_air();
   now.status.is_deaf = heard.is_deaf();
   now.status.trouble = heard.trouble();
+  now.status.finished_run = heard.finished_run();
   now.status.stopped = heard.stopped();
   if (heard.has_run_on_air()) {
     const wire::NodeStatus::RunOnAir& run = heard.run_on_air();

@@ -57,11 +57,14 @@ class Member : public Role {
   RoleStatus status() const override {
     if (context_.network.is_aside()) return {.trouble = kStandsAside};
     const bool waits = !serving_ && obstacle_.empty();
+    const KnownRun& run = time_witness_.run();
+    const std::optional<RunOnAir> on_air = run.on_air(BootClock::now());
     return {.ready = serving_,
             .obstacle = obstacle_,
             .trouble = waits ? "it waits for the other members" : obstacle_,
             .is_deaf = waits,
-            .run_on_air = time_witness_.run().on_air(BootClock::now())};
+            .run_on_air = on_air,
+            .finished_run = run.clock() && !on_air ? run.id() : 0};
   }
 
  private:

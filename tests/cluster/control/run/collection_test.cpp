@@ -33,7 +33,7 @@ struct ModelRun {
   // A restored store may keep it for longer than it must.
   bool has_met_a_restore = false;
 
-  bool is_owed() const { return fate == Fate::kStop || fate == Fate::kSilence; }
+  bool is_owed() const { return fate == Fate::kSilence; }
   bool is_promised() const { return successors.size() < 4; }
 };
 
