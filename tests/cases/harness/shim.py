@@ -31,8 +31,8 @@ def preloading(source):
 class OwnClock:
     """A boot clock that can be put forward, for the processes that start with `prefix`."""
 
-    def __init__(self):
-        file = TMP / "clock-offset"
+    def __init__(self, name="clock-offset"):
+        file = TMP / name
         file.write_bytes(bytes(8))
         with file.open("r+b") as opened:
             self._offset = memoryview(mmap.mmap(opened.fileno(), 8)).cast("q")
