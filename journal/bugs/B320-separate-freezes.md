@@ -33,8 +33,4 @@ Such a peer has forgotten its lapse, and vouched for what its earlier process ha
 the time, and it vouches for nothing before that. The cost: after a sound peer's restart, a host can take back more than it had to.
 The test is `Leaps.ButAPeerThatHasRestartedSinceMayHaveForgottenItsLapse`.
 
-## Still open, with no case
-
-- By reading, and not reproduced: a relay that freezes just after its child, for as long, passes on a reading that looks too young.
-- Fix (not built): Tie a reading to a question that the host asked after the decode. Dated by the host's previous question, it is sound but a second
-  too loose, so the relay would have to ask its parent and answer afterwards.
+Relays that freeze just after their child are [V250](V250-relays-freeze-after-their-child.md).

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "os/clock.h"
@@ -31,6 +32,13 @@ struct ClockReading {
   }
   TowerSet speaks_for(Instant done_by) const {
     return at - done_by >= alone_for ? kBothTowers : tower;
+  }
+  // It says the same of all that was done by then, and nothing of later deeds.
+  ClockReading no_later_than(Instant latest) const {
+    const Duration back = std::max(at - latest, Duration::zero());
+    const bool is_alone = alone_for > back;
+    return {at - back, at_most - back, is_alone ? alone_for - back : Duration::zero(),
+            is_alone ? tower : 0};
   }
 
   bool operator==(const ClockReading&) const = default;

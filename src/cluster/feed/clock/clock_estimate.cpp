@@ -35,10 +35,8 @@ Duration distance(const RunClock& one, const RunClock& other, Instant now) {
 // would look so only if the way back had lastingly slowed by its very length. The reading then
 // holds for what was done before both questions.
 ClockReading with_slow_question(ClockReading reading, Duration delay, Instant asked_before) {
-  const Instant at = std::min(reading.at + delay, asked_before);
-  reading.at_most -= reading.at + delay - at;
-  reading.at = at;
-  return reading;
+  reading.at_most -= delay;
+  return reading.no_later_than(asked_before);
 }
 
 }  // namespace

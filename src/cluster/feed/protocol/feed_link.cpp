@@ -54,7 +54,8 @@ void FeedLink::tend(Instant now) {
   if (peer_ == Peer::kParent && has_time_to_give && now - link_->heard_at() < kShortestCut) {
     run_.note_time_source(now);
   }
-  const bool due = now >= talk.next_question || run_.time_disputed_at() > talk.last_question;
+  const bool due = now >= talk.next_question || run_.time_disputed_at() > talk.last_question ||
+                   (rank() != TimeRank::kOperator && run_.reading_wanted_at() > talk.last_question);
   if (can_tell_time() && due && needs_time(now)) {
     // The first questions come quickly, since a busy start makes for slow round trips.
     talk.question_gap = std::clamp(2 * talk.question_gap, kBeat / 2, kTimeQuestionGap);
@@ -140,7 +141,9 @@ void FeedLink::dispatch(FeedMessage message, std::string_view bytes) {
     if (message.run != run_.id()) run_.offer_signed(settings->text);
   } else if (const auto* question = std::get_if<TimeQuestion>(&message.body)) {
     if (!run_.kept_clock()) return;
-    link_->send(serialize(FeedMessage{run_.timed().id, run_.answer(*question, now)}));
+    if (peer_ == Peer::kChild) run_.note_childs_question(now);
+    TimeAnswer reply = conversation_.their_questions.put_in_order(run_.answer(*question, now), now);
+    link_->send(serialize(FeedMessage{run_.timed().id, std::move(reply)}));
   } else if (const auto* answer = std::get_if<TimeAnswer>(&message.body)) {
     take(*answer, message.run, now);
   } else if (const auto* reading = std::get_if<ClockReading>(&message.body)) {

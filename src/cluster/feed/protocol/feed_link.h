@@ -11,6 +11,7 @@
 #include <optional>
 #include <string_view>
 
+#include "cluster/feed/clock/question_log.h"
 #include "cluster/feed/protocol/known_run.h"
 #include "cluster/feed/protocol/message.h"
 #include "cluster/net/network.h"
@@ -68,6 +69,7 @@ class FeedLink {
     Instant last_question;
     Instant next_question;
     Duration question_gap{};
+    QuestionLog their_questions;
   };
 
   void receive(std::string_view bytes);

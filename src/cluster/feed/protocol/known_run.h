@@ -88,6 +88,11 @@ class KnownRun {
 
   // There must be a kept clock.
   TimeAnswer answer(const TimeQuestion& question, Instant now) const;
+  // A child needs a reading from after its question, so a host asks its own parents then.
+  void note_childs_question(Instant now) {
+    if (is_host_) reading_wanted_at_ = now;
+  }
+  Instant reading_wanted_at() const { return reading_wanted_at_; }
 
   // The operator has yet to fix the start of that run, whose settings may be still to come.
   void note_unstarted(RunId run) { unstarted_ = run; }
@@ -130,6 +135,7 @@ class KnownRun {
   ClockEstimate estimate_;
   TimePoll poll_;
   Duration kept_since_{};
+  Instant reading_wanted_at_;
   Instant time_source_at_;
   RunId unstarted_ = 0;
   std::optional<Instant> doubted_since_;
