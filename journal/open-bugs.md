@@ -3,10 +3,6 @@
 The [known issues](../docs/known-issues.md) have the open bugs that a test shows. These have no test yet. Most come from reading, so reproduce
 each first. Where a fix left something over, the end of its file says what.
 
-## A false `kept`
-
-- Left over from [B320](bugs/B320-separate-freezes.md)
-
 ## Misses that no fault explains
 
 - [KA9](bugs/KA9-whole-match-failed-isolation.md): In a whole match, hosts that nothing struck missed outcomes

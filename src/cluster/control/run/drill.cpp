@@ -19,16 +19,29 @@ Drill::Drill(Loop& loop, const RunSettings& settings, const RehearsalOptions& op
       send_(std::move(send)) {
   for (std::uint32_t index = 0; index < settings.scenario.faults.size(); ++index) {
     const Fault& fault = settings.scenario.faults[index];
-    const Duration at = from_seconds(fault.at_s);
-    if (at >= last_deadline_) continue;
-    // No stall that a link outlives can hold up both this and the order.
-    timers_.push_back(loop.after(at - 2 * kLinkTimeout - run_time(),
-                                 [this, &fault] { send_(fault.node, run_time(), std::nullopt); }));
-    timers_.push_back(loop.after(at - run_time(), [this, index] { order(index); }));
+    if (from_seconds(fault.at_s) >= last_deadline_) continue;
+    // The supervisor then has the true time, even if this machine stands still with its clock.
+    send_(fault.node, run_time(), std::nullopt);
+    set_timers(index);
   }
 }
 
+void Drill::move_start(Instant start) {
+  start_ = start;
+  for (const auto& entry : timers_) set_timers(entry.first);
+}
+
+void Drill::set_timers(std::uint32_t index) {
+  const Fault& fault = settings_.scenario.faults[index];
+  const Duration wait = from_seconds(fault.at_s) - run_time();
+  // No stall that a link outlives can hold up both the first and the order.
+  timers_[index] = {loop_.after(wait - 2 * kLinkTimeout,
+                                [this, &fault] { send_(fault.node, run_time(), std::nullopt); }),
+                    loop_.after(wait, [this, index] { order(index); })};
+}
+
 void Drill::order(std::uint32_t index) {
+  timers_.erase(index);
   const Scenario& scenario = settings_.scenario;
   const Fault& fault = scenario.faults[index];
   const Duration now = run_time();

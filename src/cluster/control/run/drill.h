@@ -2,11 +2,11 @@
 // node's supervisor then says it has done.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "cluster/control/run/event_log.h"
 #include "cluster/control/run/rehearsal.h"
@@ -29,6 +29,8 @@ class Drill {
   // From that node's supervisor. Returns whether the log has changed.
   bool hear(const std::string& node, const FaultRecord& record);
 
+  void move_start(Instant start);
+
   // It orders no more.
   void call_off() { timers_.clear(); }
   // An order is unanswered, or a fault is not yet known to have lasted.
@@ -36,6 +38,7 @@ class Drill {
 
  private:
   Duration run_time() const { return BootClock::now() - start_; }
+  void set_timers(std::uint32_t index);
   void order(std::uint32_t index);
   void announce(const Fault& fault, std::string_view fate = "") const;
 
@@ -43,10 +46,10 @@ class Drill {
   const RunSettings& settings_;
   const RehearsalOptions& options_;
   EventLog& events_;
-  const Instant start_;
+  Instant start_;
   const Duration last_deadline_ = settings_.scenario.deadline_of(settings_.scenario.segments - 1);
   const Send send_;
-  std::vector<Subscription> timers_;
+  std::map<std::uint32_t, std::array<Subscription, 2>> timers_;  // Of the faults still to come.
   std::map<std::uint32_t, Subscription> unanswered_;
 };
 

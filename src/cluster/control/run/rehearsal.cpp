@@ -177,7 +177,10 @@ class Rehearsal {
   RunLog broadcast(Duration countdown, const Drill::Send& send,
                    const Collection::AllWell& all_well) {
     start_ = BootClock::now() + countdown + times_.head_start();
-    timekeeper_.start_at(*start_);
+    timekeeper_.start_at(*start_, [this](Instant start) {
+      start_ = start;
+      if (drill_) drill_->move_start(start);
+    });
     Collection collection(loop_, network_, cluster_, run_);
     drill_.emplace(loop_, run_.settings(), options_, events_, *start_, send);
 

@@ -29,7 +29,8 @@ Timekeeper::Timekeeper(Loop& loop, Network& network, const Layout& layout, RunId
   }
 }
 
-void Timekeeper::start_at(Instant start) {
+void Timekeeper::start_at(Instant start, std::function<void(Instant)> corrected) {
+  corrected_ = std::move(corrected);
   start_ = start;
   for (const std::unique_ptr<Link>& node : nodes_) offer_time(*node);
 }
@@ -50,6 +51,7 @@ void Timekeeper::receive(std::size_t node, std::string_view bytes) {
     } else if (const auto* answer = std::get_if<TimeAnswer>(&message.body);
                answer && message.run == run_ && towers_.contains(node)) {
       give(readings_.hear(node, answer->asked - *start_, answer->at_least, time));
+      if (lag_.hear(node, answer->at_least, time)) corrected_(*start_ - lag_.lag());
       reminder_ = readings_.awaits_a_second_tower()
                       ? loop_.after(kBeat, [this] { ask_towers_soon(); })
                       : Subscription();

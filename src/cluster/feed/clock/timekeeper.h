@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "cluster/feed/clock/held_readings.h"
+#include "cluster/feed/clock/operators_lag.h"
 #include "cluster/layout/layout.h"
 #include "cluster/net/network.h"
 #include "core/coding/plan.h"
@@ -25,8 +27,11 @@ class Timekeeper {
   Timekeeper(const Timekeeper&) = delete;
   Timekeeper& operator=(const Timekeeper&) = delete;
 
-  // Run time 0 is this instant. Call it once.
-  void start_at(Instant start);
+  // Run time 0 is this instant. Call it once. If the towers show that this machine has stood still
+  // with its clock, `corrected` is told the instant that they go by. The answers stay as they were,
+  // to be outvoted.
+  void start_at(
+      Instant start, std::function<void(Instant)> corrected = [](Instant /*start*/) {});
 
  private:
   void offer_time(Link& node) const;
@@ -38,6 +43,8 @@ class Timekeeper {
   RunId run_;
   std::optional<Instant> start_;
   HeldReadings readings_;
+  OperatorsLag lag_;
+  std::function<void(Instant)> corrected_;
   std::set<std::size_t> towers_;  // Their places among the nodes.
   std::vector<std::unique_ptr<Link>> nodes_;
   bool will_ask_ = false;
