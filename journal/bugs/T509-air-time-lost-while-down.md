@@ -15,14 +15,13 @@ A tower began at the oldest useful slot, and counted nothing before it.
 
 It counts as late the blocks between the progress on its disk and that slot, as it would after a pause.
 
+Whole blocks left out the rest of those that it had begun. So its progress now also says how many slots it has sent or given up.
+
 ## Cost
 
-The disk knows only whole blocks, so the rest of those that it had begun is left out. A tower with an empty disk counts from its start.
+Ten small writes a second, with no sync. The count can be 0.1 s of slots too high, or a block after a loss of power.
+A tower with an empty disk counts from its start. It cannot know whether its predecessor aired the earlier slots, and the verdict's `off_air` says that.
 
 ## Test
 
-`tests/cases`, case T509.
-
-## Still open, with no case
-
-Blocks that had begun, and a tower on an empty disk, go uncounted.
+`tests/cases`, case T509. `Towers.OneThatRestartsCountsTheRestOfTheBlocksThatItHadBegunAsLate`.

@@ -24,6 +24,8 @@ struct IncarnationProgress {
   Range unsealed;
   // Of some of those: see drafts.h.
   std::vector<Report> drafts;
+  // A tower had sent or given up so many of the run's slots. 0 if that is not known.
+  std::uint64_t slots_settled = 0;
 
   bool operator==(const IncarnationProgress&) const = default;
 };
@@ -83,6 +85,7 @@ class Lineage {
   // The batch is in the spool, or has been sent without it.
   void note_sealed(std::uint32_t segment);
   void note_fed(Range segments);
+  void note_settled(std::uint64_t slots) { progress_->slots_settled = slots; }
   // See Incarnation::Mark::end. Nothing unless the run is left unfinished.
   std::optional<Incarnation> mark_end() const;
   Incarnation mark_frozen(Range segments) const;

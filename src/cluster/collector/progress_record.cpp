@@ -31,6 +31,7 @@ struct Head {
 };
 
 struct Tail {
+  std::uint64_t slots_settled = 0;
   // Of the file that it was written to. 0 if that is not known.
   std::int64_t birth = 0;
   // An incarnation whose successor found this to be a copy. A write wipes out the signs of that.
@@ -75,6 +76,7 @@ std::string bytes_of(const std::optional<IncarnationProgress>& progress, Tail ta
   Head head{incarnation.run, incarnation.id, incarnation.host, progress->next_segment};
   const std::string wrapped = wrap(head.key(), seal(incarnation).bytes).bytes;
   head.length = wrapped.size();
+  tail.slots_settled = progress->slots_settled;
   tail.fed = progress->fed;
   tail.fed_checksum = checksum_of(tail.fed);
   tail.unsealed = progress->unsealed;
@@ -181,7 +183,7 @@ std::optional<Predecessor> read_progress(const Path& file, const Path& memory_co
     return Predecessor{
         {std::get<Incarnation>(unseal(record)), head.next_segment,
          if_sound(tail.fed, tail.fed_checksum), if_sound(tail.unsealed, tail.unsealed_checksum),
-         drafts_in(std::string_view(bytes).substr(kSectorBytes))},
+         drafts_in(std::string_view(bytes).substr(kSectorBytes)), tail.slots_settled},
         death_of(head.incarnation, tail, now),
         format_of(record) < kOldestFormatOfTodaysRule ||
             (head.host >= kFirstTowerWriter && is_a_copy),

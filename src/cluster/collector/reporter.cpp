@@ -235,6 +235,11 @@ void Reporter::note_fed(Range segments) {
   progress_.write(*lineage_.progress());
 }
 
+void Reporter::note_settled(std::uint64_t slots) {
+  lineage_.note_settled(slots);
+  progress_.write(*lineage_.progress());
+}
+
 void Reporter::note_memory(bool is_short) {
   progress_.note_memory(is_short);
   if (std::exchange(short_of_memory_, is_short) || !is_short) return;

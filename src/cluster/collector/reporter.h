@@ -73,6 +73,10 @@ class Reporter {
   void mark_unanswered(std::uint32_t segment);
   // The predecessor's, if it left one unfinished. Until this process enrols in another.
   std::optional<RunId> unfinished_run() const;
+  // That of the predecessor's run. 0 if there is none.
+  std::uint64_t serial_on_disk() const {
+    return progress_.found() ? progress_.found()->progress.incarnation.serial : 0;
+  }
   // See Incarnation::Unsaved.
   void mark_unsaved(RunId run, std::uint32_t host, Range segments, std::uint64_t id,
                     bool has_ended);
@@ -91,6 +95,8 @@ class Reporter {
   void owe_batches_before(std::uint32_t segment);
   // See IncarnationProgress. Once an incarnation has begun.
   void note_fed(Range segments);
+  // See IncarnationProgress::slots_settled.
+  void note_settled(std::uint64_t slots);
   // Once an incarnation has begun. A new shortage is told at once, and then by every batch.
   void note_memory(bool is_short);
   // As ProgressRecord's.

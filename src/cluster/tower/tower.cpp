@@ -118,6 +118,10 @@ class Tower : public Role {
   }
 
   void report_sent(Instant now) {
+    if (now >= next_count_) {
+      next_count_ = now + kBeat;
+      reporter_.note_settled(transmitter_.slots_settled());
+    }
     if (!send_log_->is_done()) reporter_.ask();
     send_log_->note_contact(watcher_.heard_at(), reporter_.answered_at(), now);
     send_log_->note_children(server_.take_children(), now);
@@ -167,6 +171,7 @@ class Tower : public Role {
   const Instant started_ = BootClock::now();
   RunId restored_ = 0;  // The run that its disk had.
   std::uint64_t highest_serial_ = 0;
+  Instant next_count_;
   std::shared_ptr<const FixedRun> current_;  // As of the last begin_run().
   KnownRun run_;
   FeedServer server_;

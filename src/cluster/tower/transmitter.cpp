@@ -72,6 +72,12 @@ std::optional<Duration> Transmitter::advance() {
   return wait;
 }
 
+std::uint64_t Transmitter::slots_settled() const {
+  std::uint64_t slots = progress_.next_slot;
+  for (const Range range : progress_.settled.ranges()) slots += range.size();
+  return slots;
+}
+
 Airing Transmitter::airing() const {
   const auto& lost_to = progress_.gap_slots_lost_to;
   const auto worst =
@@ -89,13 +95,17 @@ bool Transmitter::primed() const {
          (run_.fixed() && progress_.next_slot == run_.fixed()->schedule.end());
 }
 
-// The blocks that passed while this tower was down are late too. Its disk tells which it had begun.
+// The slots that passed while this tower was down are late too. Its disk tells how far it had got,
+// or at least which blocks it had begun.
 void Transmitter::start_sending() {
   const SlotNumber next = progress_.next_slot = run_.oldest_useful(BootClock::now());
   if (!predecessor_) return;
   const IncarnationProgress& last = predecessor_->progress;
-  const SlotNumber unsent = run_.fixed()->schedule.first_slot_of(
-      last.incarnation.run == run_.id() ? last.next_segment : 0);
+  SlotNumber unsent = 0;
+  if (last.incarnation.run == run_.id()) {
+    unsent = last.slots_settled > 0 ? last.slots_settled
+                                    : run_.fixed()->schedule.first_slot_of(last.next_segment);
+  }
   late_.Increment(static_cast<double>(next - std::min(next, unsent)));
 }
 

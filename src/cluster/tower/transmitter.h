@@ -42,6 +42,8 @@ class Transmitter {
 
   // Every slot below it has been sent or given up.
   SlotNumber next_slot() const { return progress_.next_slot; }
+  // How many have, above it too.
+  std::uint64_t slots_settled() const;
   Airing airing() const;
   // The first segment that is still to be sent is encoded, or none is left.
   bool primed() const;

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "cluster/collector/collector.h"
+#include "cluster/collector/progress_record.h"
 #include "cluster/feed/clock/timekeeper.h"
 #include "cluster/feed/protocol/feed_schedule.h"
 #include "cluster/feed/timing.h"
@@ -410,6 +411,26 @@ TEST_F(Towers, AirTimeLostInAStandstillStaysLostAndTheRestIsMadeUp) {
   EXPECT_FALSE(heard_any({sent, slots_of(0, 3).end}));
   EXPECT_TRUE(host.has(slots_of(7, 8)));
   expect_the_stored_plans_on_air();
+}
+
+TEST_F(Towers, OneThatRestartsCountsTheRestOfTheBlocksThatItHadBegunAsLate) {
+  begin_run({"segments=2", "segment_ms=10000", "spread_ms=0"});
+  start("tower-1");
+  wait_until_ready();
+  go_on_air();
+  const Path progress = nodes.at("tower-1")->node.context.data_directory / kProgressFile;
+  ASSERT_TRUE(wait([&] {
+    const std::optional<Predecessor> saved = read_progress(progress);
+    return saved && saved->progress.slots_settled > 0;
+  }));
+  nodes.erase("tower-1");
+  const std::uint64_t settled = read_progress(progress).value().progress.slots_settled;
+  ASSERT_LT(settled, kBudget);
+
+  TestClock::advance(run_start + settings.scenario.start_of(3) - BootClock::now());
+  start("tower-1");
+  ASSERT_TRUE(wait([&] { return count("tower_slots_late_total") > 0; }));
+  EXPECT_EQ(count("tower_slots_late_total"), slots_of(0, 2).size() - settled);
 }
 
 TEST_F(Towers, OneThatIsBehindSendsNewBlocksBeforeTheSlackOfOldOnes) {
