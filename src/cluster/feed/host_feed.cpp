@@ -55,7 +55,7 @@ class HostFeed::Relay {
     beat();
   }
 
-  const KnownRun& run() const { return run_; }
+  KnownRun& run() { return run_; }
   const Uplink& uplink() const { return uplink_; }
   const Heard& heard() const { return heard_; }
   // Only its parents in the run's tree remember how far its last process got. As after any start,
@@ -304,6 +304,10 @@ std::vector<ClockReading> HostFeed::readings_for(RunId earlier) const {
 }
 
 std::optional<RunOnAir> HostFeed::on_air() const { return relay_->run().on_air(BootClock::now()); }
+
+void HostFeed::note_own_disk(std::uint64_t serial) { relay_->run().note_own_disk(serial); }
+
+bool HostFeed::is_disk_behind() const { return relay_->run().is_disk_behind(); }
 
 bool HostFeed::predates_start() const { return relay_->run().predates_start(); }
 

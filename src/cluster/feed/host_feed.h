@@ -40,8 +40,10 @@ class HostFeed {
   // Nothing until the run time is learnt. After that it lasts, with or without links.
   std::optional<RunClock> clock() const;
 
-  // See KnownRun for these three.
+  // See KnownRun for these five.
   std::optional<RunOnAir> on_air() const;
+  void note_own_disk(std::uint64_t serial);
+  bool is_disk_behind() const;
   bool predates_start() const;
   std::vector<ClockReading> readings_for(RunId earlier) const;
   // See ClockEstimate for these two.

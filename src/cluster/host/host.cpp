@@ -67,6 +67,7 @@ class Host final : public Role {
                         .first_played = std::bind_front(&Host::first_played, this)}),
         looks_(context.loop.every(kLookPeriod, [this] { look(); })) {
     if (start.pause) watch_.note_pause(start.pause->from, start.pause->to);
+    feed_.note_own_disk(reporter_.serial_on_disk());
     // It may never learn the run time, and so how much of that was on air.
     if (start.failed_for + start.failed_before_reboot >= kLead / 2) reporter_.mark();
   }
@@ -273,7 +274,7 @@ class Host final : public Role {
     }
     if (now < watch_.log().started() + kLead / 2) return;
     reporter_.close_run_if_over();
-    if (is_searching()) reporter_.mark();
+    if (is_searching() && !feed_.is_disk_behind()) reporter_.mark();
   }
 
   // The run may be all but over, so the operator is told at once.

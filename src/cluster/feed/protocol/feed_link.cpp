@@ -41,7 +41,7 @@ void FeedLink::tend(Instant now) {
   if (talk.theirs.serial > 0 && !shares_run()) run_.note_rival();
   if (peer_ == Peer::kParent && shares_run()) run_.offer_stopped(talk.theirs.stopped);
   const Hello hello{serial_on_offer(now), run_.kept_clock().has_value(),
-                    run_.is_blank() ? run_.timed() : TimedRun()};
+                    run_.is_blank() ? run_.timed() : TimedRun(), run_.serial_on_disk()};
   if (talk.ours != hello) {
     talk.ours = hello;
     send(hello);
@@ -131,6 +131,7 @@ void FeedLink::dispatch(FeedMessage message, std::string_view bytes) {
   if (const auto* hello = std::get_if<Hello>(&message.body)) {
     conversation_.their_run = message.run;
     conversation_.theirs = *hello;
+    run_.note_peers_disk(hello->serial_on_disk);
     if (rank() == TimeRank::kOperator && !hello->knows_time) run_.note_unstarted(message.run);
     conversation_.next_question = now;
     conversation_.question_gap = {};

@@ -1,6 +1,7 @@
 // The newest run that a tower or host has heard of: its settings, its schedule and its time.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -99,6 +100,13 @@ class KnownRun {
   // This process is known to be older than the run's start.
   bool predates_start() const { return fixed_ && unstarted_ == id(); }
 
+  // That of the last run on this host's disk. 0 once there is a run.
+  std::uint64_t serial_on_disk() const { return fixed_ ? 0 : on_own_disk_; }
+  void note_own_disk(std::uint64_t serial) { on_own_disk_ = serial; }
+  void note_peers_disk(std::uint64_t serial) { on_peers_disk_ = std::max(on_peers_disk_, serial); }
+  // There is no run yet, but a peer's disk shows that the one on this disk was replaced.
+  bool is_disk_behind() const { return serial_on_disk() > 0 && on_peers_disk_ > on_own_disk_; }
+
   // A peer with a vote knows the time, or is the operator that will set it.
   void note_time_source(Instant now) { time_source_at_ = now; }
   // There has been none for so long that hearsay will have to do.
@@ -138,6 +146,8 @@ class KnownRun {
   Instant reading_wanted_at_;
   Instant time_source_at_;
   RunId unstarted_ = 0;
+  std::uint64_t on_own_disk_ = 0;
+  std::uint64_t on_peers_disk_ = 0;
   std::optional<Instant> doubted_since_;
   bool has_rival_ = false;
   // A tower's last runs, oldest first, each with the earliest instant of its time 0.

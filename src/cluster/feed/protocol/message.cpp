@@ -50,6 +50,7 @@ struct Writer {
     out.mutable_hello()->set_knows_time(hello.knows_time);
     out.mutable_hello()->set_stopped_run(hello.stopped.id);
     out.mutable_hello()->set_stopped_serial(hello.stopped.serial);
+    out.mutable_hello()->set_serial_on_disk(hello.serial_on_disk);
   }
   void operator()(const SettingsQuestion& /*question*/) const { out.mutable_settings_question(); }
   void operator()(SettingsAnswer& answer) const { out.set_settings(std::move(answer.text)); }
@@ -107,7 +108,10 @@ struct Writer {
 };
 
 Hello read(const wire::FeedHello& body) {
-  return {body.serial(), body.knows_time(), {body.stopped_run(), body.stopped_serial()}};
+  return {body.serial(),
+          body.knows_time(),
+          {body.stopped_run(), body.stopped_serial()},
+          body.serial_on_disk()};
 }
 
 TimeAnswer read(const wire::FeedTimeAnswer& body) {

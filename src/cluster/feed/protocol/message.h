@@ -43,7 +43,8 @@ struct TimedRun {
 struct Hello {
   std::uint64_t serial = 0;
   bool knows_time = false;
-  TimedRun stopped;  // Only in a blank run: see KnownRun::timed().
+  TimedRun stopped;                  // Only in a blank run: see KnownRun::timed().
+  std::uint64_t serial_on_disk = 0;  // See KnownRun.
 
   bool operator==(const Hello&) const = default;
 };
