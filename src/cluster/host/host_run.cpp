@@ -165,8 +165,9 @@ void HostRun::tick_after(Duration delay) {
 }
 
 void HostRun::read_clock(Instant now) {
-  const std::optional<RunClock> clock = handlers_.clock();
+  std::optional<RunClock> clock = handlers_.clock();
   if (!clock) return;
+  clock = timeliness_.provable(*clock, handlers_.readings(), now);
   if (is_over() || gate_.may_begin_block(*clock, now)) {
     in_doubt_since_.reset();
   } else if (!in_doubt_since_) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/feed/timing.h"
+
 namespace layercast::inline host {
 namespace {
 
@@ -97,6 +99,16 @@ std::vector<std::uint32_t> Timeliness::take_unanswered(Instant sealed_by) {
     if (flagged_.contains(segment)) segments.push_back(segment);
   }
   return segments;
+}
+
+RunClock Timeliness::provable(const RunClock& clock, Readings readings, Instant now) {
+  const auto has_waited_in_vain = [&](const auto& flagged) {
+    const Batch::Unconfirmed& known = flagged.second;
+    return known.timely_for == 0 && std::ranges::any_of(readings, [&](const ClockReading& one) {
+             return one.at > known.decoded_by + kTimeQuestionGap;
+           });
+  };
+  return provable_.widen(clock, readings, std::ranges::any_of(flagged_, has_waited_in_vain), now);
 }
 
 std::optional<Instant> Timeliness::latest_unconfirmed() const {

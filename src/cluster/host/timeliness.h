@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "cluster/host/provable_clock.h"
 #include "core/scenario/scenario.h"
 #include "os/clock_reading.h"
 #include "results/format/batch.h"
@@ -47,6 +48,8 @@ class Timeliness {
   bool is_waiting() const {
     return !flagged_.empty() || (predecessor_gone_by_ && !best_starts_.contains(kBothTowers));
   }
+  // The clock by which to time the blocks: see ProvableClock.
+  RunClock provable(const RunClock& clock, Readings readings, Instant now);
   // When the latest batch was decoded that is still unconfirmed.
   std::optional<Instant> latest_unconfirmed() const;
 
@@ -64,6 +67,7 @@ class Timeliness {
   std::map<std::uint32_t, Batch::Unconfirmed> flagged_;  // By segment.
   std::set<Instant> unanswered_;  // Of their instants, the ones that no reading has followed.
   std::map<std::uint32_t, Instant> sealed_at_;  // Of flagged segments, until they are taken.
+  ProvableClock provable_;
   std::optional<Instant> predecessor_gone_by_;
   // Run time 0 was no earlier, by the readings that were reported for the predecessor.
   std::map<TowerSet, Instant> best_starts_;
