@@ -19,6 +19,11 @@ But lost reports would then no longer make a run `incomplete`, which the schedul
 The case and that schedule, `hosts_lose_disks`, strike the same fault: a kill, and a start on an empty disk 1 or 2 s later. One demands that nothing is unreported, and the other that nothing is in doubt.
 So this is a choice of promise, and the manual makes the schedule's: a gap that nothing accounts for is unreported. The successor's record cannot account for it, since the old disk may still hold batches.
 
+## What was tried
+
+[The patch](../doubt-a-quick-replacement.patch) adds that condition. The case then passes. The schedule fails, with 540 outcomes in doubt that the promise says are unreported. Each ran once.
+In a long run those would pass for a few misses, so a run with lost reports would be `kept`, and nobody would be told to fetch the old disk. It was not kept.
+
 ## Test
 
 `tests/cases`, case S227.
