@@ -9,11 +9,7 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## A false figure, or a plan that is too large
 
-- Left over from [N36](bugs/N36-risk-of-fades-beside-peaks.md), [B71](bugs/B71-faded-sample-of-many-sizes.md), [T509](bugs/T509-air-time-lost-while-down.md)
-
-## A verdict that cannot tell
-
-- [KA17](bugs/KA17-cut-on-a-loaded-machine.md): On a loaded machine, a plain cut was `in_doubt`
+- Left over from [N36](bugs/N36-risk-of-fades-beside-peaks.md), [B71](bugs/B71-faded-sample-of-many-sizes.md)
 
 ## Hangs and lost air time
 

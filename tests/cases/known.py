@@ -1,7 +1,6 @@
 """The bugs that are open. Their tests are expected to fail."""
 
 OPEN = {
-    "KA16",
     "KA15",
     "V200",
     "V14",
@@ -19,7 +18,6 @@ OPEN = {
     "S321",
     "T718",
     "V101",
-    "V11",
     "V111",
     "V112",
     "V12",
