@@ -544,3 +544,13 @@ def test_visitors_are_counted_beside_the_phones(reader: Reader, browser: Browser
 def test_a_capped_rate_says_that_it_is_cut(reader: Reader, browser: Browser) -> None:
     reader.simulated(SMALL_CELL, "--set=video.capped=true", "--set=budget=65")
     assert any("Video, cut to the cap" in text for text in browser.texts("header .figures > div"))
+
+
+def test_no_decode_has_more_to_spare_than_the_margin(reader: Reader, browser: Browser) -> None:
+    reader.simulated(SMALL_CELL, "--set=deadline_ms=1000", "--set=spread_ms=400")
+    quantiles = "median", "p99", "p999", "max"
+    times = {"decode_ms": dict.fromkeys(quantiles, 1), "latency_ms": dict.fromkeys(quantiles, 30)}
+    script = "return deadlineParts(JSON.parse(arguments[0]))[1].textContent"
+    assert re.search(
+        r"had 570\sms to spare", browser.run(script, json.dumps(browser.data() | times))
+    )

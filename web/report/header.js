@@ -98,10 +98,12 @@ function untriedWarning({ untried, verdict, absent_share: absent }) {
 /** @param {RunReport} report */
 function outsideCoverageLine(report) {
   const outside = report.groups.filter(hasTarget).flatMap((group) => group.outside_coverage ?? []);
-  const sum = (/** @type {"phones" | "present" | "reached"} */ count) =>
-    d3.sum(outside.map((band) => band[count]));
+  const sum = (/** @type {"phones" | "visitors" | "present" | "reached"} */ count) =>
+    d3.sum(outside.map((band) => band[count] ?? 0));
   if (sum("present") === 0) return "";
-  return element("p", `The ${counted(sum("phones"), "phone")} outside `, term("coverage"),
+  const visitors = sum("visitors") ? ` and ${counted(sum("visitors"), "visitor")}` : "";
+  return element("p", `The ${counted(sum("phones"), "phone")}${visitors} outside `,
+    term("coverage"),
     ` got their group's target ${percent(sum("reached") / sum("present"))} of the time.`);
 }
 

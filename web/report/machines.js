@@ -29,7 +29,10 @@ function deadlineParts(report) {
   const row = (name, times) =>
     (times ? [[name, ...[times.median, times.p99, times.p999, times.max].map(milliseconds)]] : []);
   const late = report.causes.missed ?? 0;
-  const spare = Math.max(deadline - decodes.max, 0);
+  // A host may play a block before its air time is over, but a phone has only the margin after it.
+  const margin = deadline - (report.plan?.schedule.spread_ms ?? 0);
+  const spare =
+    Math.max(Math.min(deadline - decodes.max, margin - (report.latency_ms?.max ?? 0)), 0);
   return [
     element("h3", "The slowest decode"),
     element("p.quiet", "The ", term("deadline"), ` is ${milliseconds(deadline)} after a segment's `,

@@ -96,12 +96,16 @@ void add_omissions(const RunSettings& settings, Verdict& verdict) {
                     describe_hosts(settings.left_out)));
   }
   std::uint64_t outside = 0;
-  for (const GroupTally& group : verdict.totals.groups) outside += group.rest.phones;
-  if (outside > 0) {
+  std::uint64_t visitors = 0;
+  for (const GroupTally& group : verdict.totals.groups) {
+    outside += group.rest.phones;
+    visitors += group.rest.visitors;
+  }
+  if (outside + visitors > 0) {
     verdict.notes.push_back(fmt::format(
         "The verdict, the worst phones and the misses charged to events and faults leave out {} "
         "outside coverage.",
-        counted(outside, "phone")));
+        counted(outside, "phone") + (visitors > 0 ? " and " + counted(visitors, "visitor") : "")));
   }
   const Scenario& scenario = settings.scenario;
   for (std::size_t index = 0; index < verdict.totals.events.size(); ++index) {
