@@ -119,7 +119,7 @@ void refuse_several_tracks(const Path& given, const nlohmann::json& streams) {
 VideoTrack probe_video(const Path& file) {
   const MemoryFile answer;
   constexpr const char* kEntries =
-      "stream=codec_name,width,height,sample_aspect_ratio,r_frame_rate,avg_frame_rate:"
+      "stream=codec_name,color_space,width,height,sample_aspect_ratio,r_frame_rate,avg_frame_rate:"
       "stream_side_data=rotation,displaymatrix:packet=pts_time,size,flags:format=format_name,start_"
       "time";
   const std::string errors =
@@ -141,6 +141,7 @@ VideoTrack probe_video(const Path& file) {
                    .height = stream.value("height", 0U),
                    .frames_per_s = frame_rate_of(stream)};
   track.has_square_pixels = track.width == stream.value("width", 0U);
+  track.names_colour_matrix = stream.value("color_space", "unknown") != "unknown";
   track.file_start_s = to_number<double>(format.value("start_time", "")).value_or(0);
   for (const nlohmann::json& more : stream.value("side_data_list", nlohmann::json::array())) {
     track.degrees = more.value("rotation", track.degrees);

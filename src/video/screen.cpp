@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdlib>
+#include <fstream>
 
 #include "core/scenario/source.h"
 #include "results/outcomes/outcome_reader.h"
@@ -29,6 +31,12 @@ std::size_t frames_found_in(const Path& file) {
   } catch (const BadInput&) {
     return 0;
   }
+}
+
+bool is_bare_h264(const Path& file) {
+  std::array<char, 4> start{};
+  std::ifstream(file).read(start.data(), start.size());
+  return start == std::array<char, 4>{0, 0, 0, 1};
 }
 
 struct Size {
@@ -84,6 +92,11 @@ class ScreenRecorder {
       words = {"-f", "obu", "-framerate", rate()};
     }
     words.insert(words.end(), {"-i", ffmpeg_url(input_)});
+    // Or it would be shown by the matrix of the segment before. Players guess by the size.
+    if (const VideoTrack own = probe_video(input_); !own.names_colour_matrix) {
+      const bool is_hd = std::min(own.width, own.height) > 576;
+      words.insert(words.end(), {"-colorspace", is_hd ? "bt709" : "smpte170m"});
+    }
     std::string filters = shown_ ? shown_->filters(segments_) : "";
     if (!is_last) filters += keep_within_segment();
     encode(std::move(words), filters);
@@ -105,6 +118,8 @@ class ScreenRecorder {
       throw BadInput(file.string() +
                      " would be several files; --out needs a name such as seat.mp4");
     }
+    if (is_bare_h264(whole))
+      throw BadInput(file.string() + " would hold no times; --out needs a name such as seat.mp4");
     if (const std::size_t found = frames_found_in(whole); found != frames_encoded_) {
       throw MachineFailure(fmt::format("cannot write {}: {} of {} frames reached the disk",
                                        file.string(), found, frames_encoded_));
