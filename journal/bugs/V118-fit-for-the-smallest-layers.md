@@ -27,4 +27,4 @@ The example walk's `loss` goes from 0.0991 to 0.145, and its venue from 299 slot
 
 ## Test
 
-Cases V118 and L75.
+Cases V118, V199 and L75.

@@ -135,12 +135,13 @@ std::size_t split_pieces(const Path& folder, std::size_t segments) {
   return most;
 }
 
-std::string sizes_csv(const Video& video) {
+std::string sizes_csv(const Video& video, std::uint32_t segment_ms) {
   std::string text = "segment";
   for (std::uint32_t layer = 1; layer <= video.layers(); ++layer)
     text += fmt::format(",layer{}", layer);
+  text += ",duration_ms";
   for (std::size_t segment = 0; segment < video.sizes.size(); ++segment)
-    text += fmt::format("\n{},{}", segment, fmt::join(video.sizes[segment], ","));
+    text += fmt::format("\n{},{},{}", segment, fmt::join(video.sizes[segment], ","), segment_ms);
   return text + "\n";
 }
 
@@ -205,7 +206,7 @@ void write_import(const std::vector<VideoTrack>& tracks, const std::vector<Segme
       out / "scenario.toml", {.files = piece_in("files", "{segment}", "{layer}", suffix).string(),
                               .segment_ms = segment_ms,
                               .renditions = tracks.size() > 1});
-  write_file(out / "sizes.csv", sizes_csv(written.video));
+  write_file(out / "sizes.csv", sizes_csv(written.video, written.segment_ms));
 }
 
 }  // namespace

@@ -249,7 +249,8 @@ void find_disagreements(const TraceReplay& replay, const FitGoal& goal, TraceFit
   }
   const LossComparison& worst = fit.comparisons.back();
   if (worst.model == worst.packets && worst.replay < worst.packets) {
-    fit.disagreements.emplace_back("the model loses so many whole segments that no budget will do");
+    fit.disagreements.emplace_back(
+        "the model loses so many whole segments that no budget will do without a spread");
   }
   const auto far_apart = [](const LossComparison& row) {
     return std::abs(row.model - row.replay) > kFarApart * row.packets;

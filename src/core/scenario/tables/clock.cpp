@@ -120,9 +120,33 @@ class ClockColumn {
              row_at(*bad));
     }
     if (times_.values.empty()) return false;
-    if (earlier_.empty() || !starts_again()) return true;
+    if (sum_up_gaps() || earlier_.empty() || !starts_again()) return true;
     earlier_ = {};
     return read_values();
+  }
+
+  // Makes a clock of the times since the row before. False for any other column.
+  bool sum_up_gaps() {
+    constexpr auto kGapHeading = R"(delta|\b(diff|gap|dt|iat|interval)\b|inter ?arrival|since)";
+    if (is_numbered() || options_.format == TraceFormat::kSegments || !heading_has(kGapHeading))
+      return false;
+    std::vector<double> gaps = times_.values;
+    std::erase_if(gaps, [](double gap) { return std::isnan(gap); });
+    const auto are_intervals = [&](double unit_ms) {
+      return 2 * std::ranges::count_if(gaps,
+                                       [&](double gap) {
+                                         const double share = gap * unit_ms / options_.interval_ms;
+                                         return share > 1 / kFarOff && share < kFarOff;
+                                       }) >
+             std::ssize(gaps);
+    };
+    if (table_.rises(column_) ||
+        std::ranges::none_of(std::array{1e3, 1.0, 1e-3, 1e-6}, are_intervals))
+      return false;
+    for (double sum = 0; double& value : times_.values) {
+      if (!std::isnan(value)) value = sum += value;
+    }
+    return true;
   }
 
   // From about 0, in a joined piece.

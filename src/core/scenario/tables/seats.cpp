@@ -31,6 +31,18 @@ double sinr_in(const Table& table, std::size_t row, std::size_t column) {
                row);
 }
 
+// By a title, a comment or a column of units. Those may also give other columns' units.
+bool is_called_linear(const Table& table) {
+  constexpr auto kRemark =
+      R"(\b(si?nrs?|cinr|units?|scale|values)\W{1,8}(\w{1,12}\W{1,8}){0,2}lin(ear)?\b|)"
+      R"(\blinear (si?nr|cinr|unit|scale|value|ratio|power))";
+  if (mentions(table.remarks, kRemark)) return true;
+  return std::ranges::any_of(table.unread, [&](std::size_t column) {
+    return mentions(table.label(column), "unit|scale") &&
+           mentions(table.cell(0, column), "^(lin(ear)?|ratio)$");
+  });
+}
+
 // Simulators write ratios, and modems write steps.
 void refuse_other_units(const Table& table, std::size_t column) {
   constexpr auto kOther = R"(\b(lin(ear)?|dbm|index|[cd]db)\b|%)";
@@ -38,7 +50,9 @@ void refuse_other_units(const Table& table, std::size_t column) {
       R"(\b(steps|tenths)\b|\D (x|×|\*) ?\d+\b|[a-z]\*\d|[(\[] *(0?[.,]\d+|1/\d+) *db)";
   const std::string label = table.label(column);
   const bool names_db = mentions(label, R"(\bdb\b)");
-  if (!mentions(label, kScaled) && (names_db || !mentions(label, kOther))) return;
+  if (!mentions(label, kScaled) &&
+      (names_db || !(mentions(label, kOther) || is_called_linear(table))))
+    return;
   table.refuse(table.describe(column) +
                " is said not to be in plain dB. Convert it, and give its unit as dB");
 }

@@ -355,6 +355,12 @@ std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std:
     if (table.whole(row, index) != first + row)
       table.refuse("is not the next segment; give one row a segment, in order", row);
   }
+  // As `import` writes it.
+  if (const std::optional<std::size_t> lengths = table.find("duration_ms");
+      lengths && names.empty()) {
+    refuse_other_durations(table, *lengths, segment_ms);
+    std::erase(table.unread, *lengths);
+  }
   if (names.empty()) names = names_of_layers(table);
   table.check_limit(names.size(), kMaxLayers, "layer");
 

@@ -140,6 +140,12 @@ bool Table::split(std::string_view text, char separator) {
     if (!quoted) rows.push_back({static_cast<std::uint32_t>(starts_.size() - 1), 0, number});
     if (csv_parse(&csv, line.data(), line.size(), on_cell, {}, this) < line.size()) return false;
     quoted ^= std::ranges::count(line, '"') % 2;
+    // So would two ditto marks, each of which is a cell of its own.
+    if (quoted && line.find('"') != line.npos) {
+      const std::string_view rest = line.substr(line.rfind('"') + 1);
+      const bool is_escaped = line.substr(0, line.rfind('"')).ends_with('"');
+      if (!is_escaped && trimmed(rest.substr(0, rest.find(separator))).empty()) return false;
+    }
     if (!quoted) csv_fini(&csv, on_cell, {}, this);
     if (!quoted && rows.back().cells == 0) {
       rows.pop_back();

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <set>
 
+#include "core/scenario/tables/median.h"
 #include "core/scenario/tables/table.h"
 
 namespace layercast::inline scenario {
@@ -249,7 +250,28 @@ void unpack_times(std::span<const std::string_view> cells, WrittenTimes& times,
   }
 }
 
-// After what a counter may come round: a power of two, or its own range if it counts by ones.
+// Of a counter with longer steps, if it falls from its top to its bottom. Equal walks in one file
+// do that too, but each begins at the bottom, and their length is no radio frame's cycle.
+std::optional<double> turn_in_long_steps(const std::vector<double>& values) {
+  std::vector<double> steps;
+  double deepest = 0;
+  for (std::size_t row = 1; row < values.size(); ++row) {
+    if (const double step = values[row] - values[row - 1]; step > 0) steps.push_back(step);
+    deepest = std::fmax(deepest, values[row - 1] - values[row]);
+  }
+  if (steps.empty() || deepest == 0) return std::nullopt;
+  const double step = median(steps), turn = deepest + step;
+  const auto is_outside = [&](double value) { return value < 0 || value > turn; };
+  if (step != std::round(step) || 4 * std::ranges::count(steps, step) < 3 * std::ssize(values) ||
+      std::ranges::any_of(values, is_outside))
+    return std::nullopt;
+  int exponent = 0;
+  const double odd_part = std::frexp(turn, &exponent);
+  const bool is_binary = odd_part == 0.5 || odd_part == 0.625;  // 2^n, or ten times that.
+  return is_binary || values.front() > step ? std::optional(turn) : std::nullopt;
+}
+
+// After what a counter may come round: a power of two, or its own range.
 std::vector<double> turns_of_numbers(const std::vector<double>& values, bool may_wrap) {
   constexpr double kShortestWalk = 128;
   double lowest = INFINITY, highest = 0;
@@ -260,7 +282,8 @@ std::vector<double> turns_of_numbers(const std::vector<double>& values, bool may
     const double step = row > 0 ? values[row] - values[row - 1] : 0;
     if (step > 0) ++(step == 1 ? ones : others);
   }
-  if (ones <= others || highest > 0x1p53) return {0x1p16, 0x1p32, 0x1p33};
+  if (ones <= others || highest > 0x1p53)
+    return {0x1p16, 0x1p32, 0x1p33, turn_in_long_steps(values).value_or(0)};
   const double range = highest - lowest + 1;
   const auto width = static_cast<double>(std::bit_ceil(static_cast<std::uint64_t>(highest) + 1));
   const bool may_be_walks = !may_wrap && range >= kShortestWalk && !(values.front() > lowest + 1);
