@@ -13,15 +13,17 @@ The drill went by the operator's own clock, which nothing corrected. Supervisors
 
 ## Fix
 
-The drill and the log follow the towers, if all that answer are ahead. Each fault's supervisor also gets the run time before air. So an order that leaves
+The operator takes the towers' time if both are ahead, or one while the other is silent for 2.5 s.
+It drops the readings that it held, and vouches for nothing earlier. Each fault's supervisor also gets the run time before air. So an order that leaves
 between a thaw and the towers' next answer is recorded at its true time, and none strikes after the last deadline.
 
-The operator's answers about the time are not corrected, since one tower with a fast clock could then outvote everybody through it.
+Our first fix corrected only the drill, and left the operator's answers to be outvoted. [V172](V172-stale-operator-hides-a-crash.md) and [V174](V174-stale-operator-outvotes-a-tower.md) showed that they are not always.
+An operator that fell silent instead would keep restarted towers from taking the time from their disks.
 
 ## Cost
 
-One more message for each fault.
+One more message for each fault. A tower whose clock runs fast now takes the operator along if the other tower is lost.
 
 ## Test
 
-The case V171, and `OperatorsLag.IsWhatAllTowersShowThatStillAnswer`.
+The case V171, and `OperatorsLagTest`.

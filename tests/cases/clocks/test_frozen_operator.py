@@ -1,12 +1,15 @@
 """An operator that froze with its clock still goes by the cluster's run time."""
 
+import os
+import resource
 import signal
 import time
 
-from cases.harness.case import CONTROL, TMP, conclude
-from cases.harness.cluster import Cluster
-from cases.harness.runs import STAND
-from cases.harness.shim import preloading
+from cases.harness.case import CONTROL, TMP, conclude, need
+from cases.harness.cluster import TOWERS, Cluster, bare_cluster
+from cases.harness.processes import family, words_of
+from cases.harness.runs import STAND, Run
+from cases.harness.shim import OwnClock, preloading
 from cases.marks import fault_case
 
 FREEZE = 4
@@ -48,3 +51,67 @@ def test_faults_strike_on_time_after_the_operators_freeze():
         verdict["verdict"] == "broken" and kills == [8, 8],
         f"{verdict['headline']}; towers killed at {kills} s",
     )
+
+
+FAR = """
+#include <sys/epoll.h>
+#include <unistd.h>
+int epoll_wait(int fd, struct epoll_event* events, int most, int limit) {
+  const int count = epoll_pwait(fd, events, most, limit, 0);
+  if (count > 0 && limit != 0) usleep(5000);
+  return count;
+}
+"""
+
+
+@fault_case("V172")
+def test_a_crash_counts_although_the_operator_froze_earlier():
+    """The operator freezes with its clock for 4 s. Later host 1 crashes, which must break the run.
+    So that the operator is surely the first to tell it the time, the towers pause for 0.8 s then,
+    and they and host 2 answer up to 5 ms late.
+
+    With --control, the operator's clock goes on while it is stopped.
+    """
+    FREEZE = 4
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    clock = OwnClock()
+    options = ["--receivers-per-host=1", "--phones=40", "--wait=10"]
+    far = dict.fromkeys((*TOWERS, "host-2"), preloading(FAR))
+    cluster = Cluster(2, "segments = 12\n" + STAND, options, prefix=lambda name: far.get(name, ()))
+    run = cluster.start().serving().run("run", prefix=clock.prefix).on_air()
+    run.process.send_signal(signal.SIGSTOP)
+    time.sleep(FREEZE + 0.01)
+    clock.put_forward(0 if CONTROL else -FREEZE)
+    run.process.send_signal(signal.SIGCONT)
+    run.at(8)
+    host = [pid for pid in family(cluster.nodes["host-1"].pid) if "--once" in words_of(pid)]
+    need(host, "host-1 does not run")
+    cluster.signal(signal.SIGSTOP, *TOWERS)
+    os.kill(host[0], signal.SIGABRT)
+    time.sleep(0.8)
+    cluster.signal(signal.SIGCONT, *TOWERS)
+    verdict = run.result()
+    conclude(
+        verdict["verdict"] == "broken" and not verdict["absent"],
+        f"{verdict['verdict']}; absent {verdict['absences']}; present {verdict['causes']}",
+    )
+
+
+@fault_case("V174")
+def test_hosts_recover_from_a_freeze_although_a_tower_is_dead():
+    """As B124, but tower 2 is dead. Tower 1 and all three members keep the time, so the segments
+    that begin 7 s after the freeze cannot be in doubt.
+
+    With --control, tower 2 lives.
+    """
+    clock = OwnClock()
+    cluster = bare_cluster(2, prefix=lambda name: () if "host" in name else clock.prefix)
+    options = ["--cluster", cluster.path, "--receivers-per-host=1", "--phones=40", "--wait=5"]
+    run = Run("run", "segments = 14\n" + STAND, *options).on_air()
+    if not CONTROL:
+        cluster.kill("tower-2")
+    run.at(2)
+    clock.put_forward(1.1)
+    verdict, counts = run.result(), run.counts()
+    doubted = [segment for segment in range(14) if counts[segment, "in_doubt"]]
+    conclude(max(doubted, default=0) < 10, f"{verdict['verdict']}; in doubt: segments {doubted}")

@@ -30,6 +30,8 @@ class HeldReadings {
 
   // Its link has closed, so the next may come from another boot of its machine.
   void forget(std::size_t node);
+  // The clock that they were taken by has turned out to be behind.
+  void drop_all() { held_.clear(); }
 
  private:
   struct Tower {

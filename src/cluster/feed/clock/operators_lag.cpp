@@ -7,15 +7,27 @@
 
 namespace layercast::inline feed {
 
-// One tower may run fast, so the lag is what all that still answer show.
-bool OperatorsLag::hear(std::size_t tower, Duration at_least, Duration now) {
-  towers_[tower] = {std::max(at_least - now, Duration::zero()), now};
-  Duration least = Duration::max();
-  for (const auto& [number, word] : towers_) {
-    if (now - word.came <= kVoteLife) least = std::min(least, word.lead);
+// One tower may run fast, so the other must be ahead too, or count as lost.
+bool OperatorsLag::hear(std::size_t tower, const TimeAnswer& answer, Duration asked,
+                        Duration came) {
+  Bounds told{answer.at_least - came, answer.at_most - asked};
+  Word& word = towers_[tower];
+  if (told.at_least <= lag_.at_most + kMostSlip) {
+    word = {told, came};
+    const Bounds both{std::max(told.at_least, lag_.at_least), std::min(told.at_most, lag_.at_most)};
+    if (both.at_least <= both.at_most) lag_ = both;
+    return false;
   }
-  if (abs(least - lag_) <= kMostSlip) return false;
-  lag_ = least;
+  word = {told, came, word.ahead_since.value_or(came)};
+  for (const auto& [number, other] : towers_) {
+    if (other.ahead_since) {
+      told = std::ranges::min(told, other.lag, {}, &Bounds::at_least);
+    } else if (came - std::max(other.came, *word.ahead_since) < kVoteLife) {
+      return false;
+    }
+  }
+  lag_ = told;
+  for (auto& [number, other] : towers_) other.ahead_since.reset();
   return true;
 }
 

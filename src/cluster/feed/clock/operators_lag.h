@@ -4,25 +4,34 @@
 
 #include <cstddef>
 #include <map>
+#include <optional>
 
-#include "os/clock.h"
+#include "cluster/feed/protocol/message.h"
 
 namespace layercast::inline feed {
 
 class OperatorsLag {
  public:
-  // A tower's answer came at `now` by the operator's clock. Returns whether the lag has changed.
-  bool hear(std::size_t tower, Duration at_least, Duration now);
-  Duration lag() const { return lag_; }
+  // By the operator's own clock, a tower was asked and its answer came at these run times. Returns
+  // whether that shows a new freeze.
+  bool hear(std::size_t tower, const TimeAnswer& answer, Duration asked, Duration came);
+
+  Duration at_least() const { return lag_.at_least; }
+  Duration at_most() const { return lag_.at_most; }
 
  private:
+  struct Bounds {
+    Duration at_least{};
+    Duration at_most{};
+  };
   struct Word {
-    Duration lead{};
+    Bounds lag;
     Duration came{};
+    std::optional<Duration> ahead_since;
   };
 
   std::map<std::size_t, Word> towers_;
-  Duration lag_{};
+  Bounds lag_;
 };
 
 }  // namespace layercast::inline feed

@@ -45,20 +45,34 @@ void Timekeeper::receive(std::size_t node, std::string_view bytes) {
     if (!start_) return;
     const Duration time = BootClock::now() - *start_;
     if (const auto* question = std::get_if<TimeQuestion>(&message.body)) {
-      nodes_[node]->send(serialize(FeedMessage{run_, TimeAnswer{question->asked, time, time}}));
-      readings_.hold({node, {question->asked, time}});
+      const TimeAnswer own{.asked = question->asked,
+                           .at_least = time + lag_.at_least(),
+                           .at_most = time + lag_.at_most(),
+                           .kept_since = corrected_at_};
+      nodes_[node]->send(serialize(FeedMessage{run_, own}));
+      readings_.hold({node, {own.asked, own.at_most}});
       ask_towers_soon();
     } else if (const auto* answer = std::get_if<TimeAnswer>(&message.body);
                answer && message.run == run_ && towers_.contains(node)) {
-      give(readings_.hear(node, answer->asked - *start_, answer->at_least, time));
-      if (lag_.hear(node, answer->at_least, time)) corrected_(*start_ - lag_.lag());
-      reminder_ = readings_.awaits_a_second_tower()
-                      ? loop_.after(kBeat, [this] { ask_towers_soon(); })
-                      : Subscription();
+      hear(node, *answer);
     }
   } catch (const BadInput&) {
     nodes_[node]->drop();
   }
+}
+
+void Timekeeper::hear(std::size_t tower, const TimeAnswer& answer) {
+  const Duration asked = answer.asked - *start_;
+  const Duration now = BootClock::now() - *start_;
+  const Duration lag_before = lag_.at_least();
+  if (lag_.hear(tower, answer, asked, now)) {
+    readings_.drop_all();
+    corrected_at_ = now + lag_.at_most();
+  }
+  if (lag_.at_least() != lag_before) corrected_(*start_ - lag_.at_least());
+  give(readings_.hear(tower, asked + lag_.at_most(), answer.at_least, now + lag_.at_most()));
+  reminder_ = readings_.awaits_a_second_tower() ? loop_.after(kBeat, [this] { ask_towers_soon(); })
+                                                : Subscription();
 }
 
 void Timekeeper::ask_towers_soon() {

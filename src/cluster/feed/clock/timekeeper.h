@@ -28,14 +28,14 @@ class Timekeeper {
   Timekeeper& operator=(const Timekeeper&) = delete;
 
   // Run time 0 is this instant. Call it once. If the towers show that this machine has stood still
-  // with its clock, `corrected` is told the instant that they go by. The answers stay as they were,
-  // to be outvoted.
+  // with its clock, it takes their time, and tells `corrected` the new instant.
   void start_at(
       Instant start, std::function<void(Instant)> corrected = [](Instant /*start*/) {});
 
  private:
   void offer_time(Link& node) const;
   void receive(std::size_t node, std::string_view bytes);
+  void hear(std::size_t tower, const TimeAnswer& answer);
   void ask_towers_soon();
   void give(const std::vector<HeldReadings::Held>& readings) const;
 
@@ -44,6 +44,7 @@ class Timekeeper {
   std::optional<Instant> start_;
   HeldReadings readings_;
   OperatorsLag lag_;
+  std::optional<Duration> corrected_at_;  // In run time.
   std::function<void(Instant)> corrected_;
   std::set<std::size_t> towers_;  // Their places among the nodes.
   std::vector<std::unique_ptr<Link>> nodes_;
