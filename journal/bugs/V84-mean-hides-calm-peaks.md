@@ -1,24 +1,24 @@
-# V84: With varying sizes and a long planned event, `mean_success` is too high
+# V84: With a planned event, `mean_success` hides the failures of peaks outside it
 
-Status: open
+Status: fixed
 Found by: an independent tester, a model.
 
 ## How it showed
 
-It read 0.99988 where 500,000 outcomes gave 0.99944. The plan itself holds.
+Phones that are all alike had a `mean_success` of 0.99988, and reached 0.99944.
 
 ## Cause
 
-`predict` raises the calm part's mean to `worst_success`, which is over all the run's segments.
+`predict` raised the mean to the worst phone's bound. For the part without events, the mean is over its own segments, and the bound over all.
 
 ## Fix
 
-None was tried.
+The bound is a floor only where both are over the same segments: for a part of one size, and for the whole run. The risk starts from the same mean.
 
 ## Cost
 
-None.
+None. `risk` may read higher.
 
 ## Test
 
-`tests/cases`, case V84, which is expected to fail.
+Case V84.

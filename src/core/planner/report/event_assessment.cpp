@@ -101,6 +101,7 @@ Prediction mixed(const Planner& planner, std::span<const Prediction> parts, bool
       group.risk = std::max(group.risk, its.risk);
       group.trace_limits_risk |= its.trace_limits_risk;
     }
+    group.mean_success = std::max(group.mean_success, group.worst_success);
     whole.mean_kbps +=
         group.mean_kbps * mean_phones(scenario, scenario.groups[index]) / scenario.phones();
   }

@@ -94,16 +94,18 @@ std::vector<double> shares_of_crowd(const Scenario& scenario, const Attendance& 
   return shares;
 }
 
-void add_risk(const Scenario& scenario, const PlannedRun& run, const Group& group,
+// `has_floor` tells whether the worst phone's bound holds for the segments as `run` weighs them.
+void add_risk(const Scenario& scenario, const PlannedRun& run, const Group& group, bool has_floor,
               GroupPrediction& prediction) {
   const double shed = run.shed_share(scenario.target_in_plan(group));
   const double truly =
       prediction.mean_success - lost_to_echoes(scenario, run, run.classes(), group);
-  const double mean = failure_when_sent(std::max(truly, prediction.worst_success), shed);
+  const double worst =
+      has_floor ? prediction.worst_success : std::min(prediction.worst_success, truly);
+  const double mean = failure_when_sent(std::max(truly, worst), shed);
   const bool all_alike = kinds_of_phone(group.loss, 0, 1).size() == 1;
-  GroupFailure failure =
-      measure_group_failure(scenario, run, group, mean,
-                            all_alike ? mean : failure_when_sent(prediction.worst_success, shed));
+  GroupFailure failure = measure_group_failure(scenario, run, group, mean,
+                                               all_alike ? mean : failure_when_sent(worst, shed));
   failure.shed = shed;
   prediction.risk = run_risk(scenario, group, failure);
   if (group.loss.cell_fades && !group.loss.group_fades) {
@@ -182,15 +184,15 @@ Prediction predict(const Scenario& scenario, const PlannedRun& run,
     its.judged_kbps = means.judged_kbps;
     its.kbps_certainty = means.kbps_certainty;
     if (group.target_layer == 0) return;
-    // A visitor may meet only the peaks.
-    if (attendance && !scenario.moves.empty() && !run.is_steady() &&
-        means.mean_success < its.worst_success) {
+    // The bound is a mean over all segments, and those that are met may be only the peaks.
+    const bool has_floor = !attendance || run.is_steady();
+    if (!has_floor && !scenario.moves.empty() && means.mean_success < its.worst_success) {
       its.worst_success = means.mean_success;
       its.worst_certainty = means.mean_certainty;
     }
-    its.mean_success = std::max(means.mean_success, its.worst_success);
+    its.mean_success = std::max(means.mean_success, has_floor ? its.worst_success : 0.0);
     its.mean_certainty = means.mean_certainty;
-    add_risk(scenario, met.run(), group, its);
+    add_risk(scenario, met.run(), group, has_floor, its);
   });
   const std::vector<double> shares = shares_of_crowd(scenario, attendance);
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
