@@ -5,7 +5,7 @@ import math
 
 from cases.harness.case import TMP, conclude, write
 from cases.harness.claims import layercast, rival
-from cases.harness.commands import as_json, call
+from cases.harness.commands import as_json, call, new_directory, page_data, sets, simulate
 from cases.harness.tables import record, sum_up
 from cases.marks import case
 from cases.planning.scenarios import LTE, at_min_budget, group, scenario
@@ -32,11 +32,19 @@ def test_a_seat_has_its_own_place_in_a_range_of_losses():
         video={"layer_kbps": [2000]},
         group=[group("a", 500, sinr_db=[20, 28], fading=False, loss=[0, 0.4], coverage=0.5)],
     )
-    layercast("plan", file, at_min_budget(file), f"--seats={TMP / 'seats.csv'}")
+    budget = at_min_budget(file)
+    layercast("plan", file, budget, f"--seats={TMP / 'seats.csv'}")
     seats = list(csv.DictReader((TMP / "seats.csv").read_text().splitlines()))
     judged = [(float(seat["sinr_db"]), seat["layer"]) for seat in seats]
     wrong = sum(sinr > 24 if layer == "0" else sinr < 23 for sinr, layer in judged)
-    conclude(wrong == 0, f"{wrong} of {len(seats)} seats are far off")
+    record("seats", wrong == 0, f"{wrong} of {len(seats)} are far off")
+
+    run = new_directory()
+    simulate(file, "--segments=2", *sets(budget), out=run)
+    for point in page_data(run)["groups"][0]["curve"]:
+        if not 22 < point["sinr_db"] < 24:
+            record("curve", (point["mean_kbps"] > 1000) == (point["sinr_db"] > 23), point)
+    sum_up()
 
 
 @case("T809")

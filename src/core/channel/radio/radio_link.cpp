@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 #include "core/channel/radio/seat_link.h"
 
@@ -17,6 +18,19 @@ std::size_t SeatMap::index_at(double placement) const {
 double SeatMap::at(double placement) const {
   return is_range ? std::lerp(sinr_db.front(), sinr_db.back(), placement)
                   : sinr_db[index_at(placement)];
+}
+
+std::pair<double, double> SeatMap::placements_near(double mean_db) const {
+  if (const double width = sinr_db.front() - sinr_db.back(); is_range && width > 0) {
+    const double along = std::clamp((sinr_db.front() - mean_db) / width, 0.0, 1.0);
+    return {along, along};
+  }
+  const double nearest =
+      std::ranges::min(sinr_db, {}, [&](double seat) { return std::abs(seat - mean_db); });
+  const auto alike = std::ranges::equal_range(sinr_db, nearest, std::greater());
+  const auto count = static_cast<double>(sinr_db.size());
+  return {static_cast<double>(alike.begin() - sinr_db.begin()) / count,
+          static_cast<double>(alike.end() - sinr_db.begin()) / count};
 }
 
 std::size_t RadioLink::sturdiest_mode() const {

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <utility>
 #include <vector>
 
 namespace layercast::inline channel {
@@ -15,6 +16,8 @@ struct SeatMap {
   // group's coverage is the worst that a judged phone can have.
   std::size_t index_at(double placement) const;
   double at(double placement) const;
+  // The first and the last placement of the seats whose mean is nearest to this one.
+  std::pair<double, double> placements_near(double mean_db) const;
 
   // Each seat's mean, the best first. Never empty.
   std::vector<double> sinr_db;

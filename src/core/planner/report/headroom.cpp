@@ -303,7 +303,12 @@ Reach quality_at_sinr(const Scenario& scenario, const Group& group, const Alloca
                       double sinr_db) {
   const Broadcast broadcast(scenario.timeline(), allocation, scenario.ladder_of(group));
   const LossModel seat = at_sinr(group.loss, sinr_db);
-  return reach_at(broadcast, {&seat, 0.5}, broadcast.layers.size(), sampling_for_curves(scenario));
+  const Sampling sampling = sampling_for_curves(scenario);
+  // A phone has one placement, among the seats and in every range of losses.
+  const auto [from, to] = group.loss.radio->seats->placements_near(sinr_db);
+  if (from == to) return reach_at(broadcast, {&seat, from}, broadcast.layers.size(), sampling);
+  return reach_over(broadcast, seat, from, to, broadcast.layers.size(),
+                    {.sampling = sampling, .points = 2});
 }
 
 LossModel at_sinr(LossModel model, double sinr_db) {
