@@ -27,10 +27,11 @@ std::pair<double, double> SeatMap::placements_near(double mean_db) const {
   }
   const double nearest =
       std::ranges::min(sinr_db, {}, [&](double seat) { return std::abs(seat - mean_db); });
-  const auto alike = std::ranges::equal_range(sinr_db, nearest, std::greater());
+  const auto [first, end] =
+      std::equal_range(sinr_db.begin(), sinr_db.end(), nearest, std::greater());
   const auto count = static_cast<double>(sinr_db.size());
-  return {static_cast<double>(alike.begin() - sinr_db.begin()) / count,
-          static_cast<double>(alike.end() - sinr_db.begin()) / count};
+  return {static_cast<double>(first - sinr_db.begin()) / count,
+          static_cast<double>(end - sinr_db.begin()) / count};
 }
 
 std::size_t RadioLink::sturdiest_mode() const {
