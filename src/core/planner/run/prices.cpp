@@ -127,7 +127,7 @@ Forecast settle_prices(Policy& policy) {
 
 bool seems_enough(Policy policy) { return settle(policy, true).ratio <= 1; }
 
-std::optional<Policy> fewest_slots(Policy policy) {
+std::optional<Policy> fewest_slots(Policy policy, std::uint32_t most) {
   constexpr std::uint32_t kParts = 2000;
   const auto is_enough = [&](std::uint32_t budget) {
     Policy tried = policy.at_budget(budget);
@@ -137,8 +137,9 @@ std::optional<Policy> fewest_slots(Policy policy) {
     if (ratio > 0.5 && ratio < 2) policy.terms = tried.terms;
     return ratio <= 1;
   };
-  const std::optional<std::uint32_t> slots = first_enough(
-      policy.budget, 1, policy.problem().largest_budget(), is_enough, 1 + policy.budget / kParts);
+  const std::optional<std::uint32_t> slots =
+      first_enough(policy.budget, 1, std::min(most, policy.problem().largest_budget()), is_enough,
+                   1 + policy.budget / kParts);
   if (!slots) return std::nullopt;
   policy = policy.at_budget(*slots);
   settle_prices(policy);

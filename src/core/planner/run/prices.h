@@ -24,7 +24,7 @@ bool seems_enough(Policy policy);
 
 // The policy for Goal::kPromises at the smallest budget that seems enough, with its prices settled.
 // Nothing if no budget within the limits does.
-std::optional<Policy> fewest_slots(Policy policy);
+std::optional<Policy> fewest_slots(Policy policy, std::uint32_t most = ~0U);
 
 // The same prices in proportion, as a start for weighing them against the bitrate.
 Policy for_bitrate(Policy lean);

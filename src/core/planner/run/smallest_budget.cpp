@@ -63,13 +63,26 @@ std::optional<std::size_t> hopeless_promise(const Policy& policy) {
   return std::nullopt;
 }
 
+// A correction holds only near the budget of its sample. Far above that, other failures are left,
+// such as outages that outlast a block.
+std::optional<Policy> fewest_when_corrected(Policy policy, bool screen) {
+  constexpr std::uint32_t kFarAbove = 4;
+  for (;;) {
+    const std::uint32_t most = kFarAbove * policy.budget;
+    policy = calibrated(policy, screen);
+    std::optional<Policy> found = fewest_slots(policy, most);
+    if (found || most >= policy.problem().largest_budget()) return found;
+    policy = policy.at_budget(most);
+  }
+}
+
 // The fewest slots by tables that samples have corrected. With `screen`, it takes in every promise
 // that binds there.
 std::optional<Policy> estimated_budget(const Policy& start, bool screen) {
   std::optional<Policy> policy = fewest_slots(start);
   for (std::size_t binding = 0; policy && binding < policy->terms.size();) {
     binding = policy->terms.size();
-    policy = fewest_slots(calibrated(*policy, screen));
+    policy = fewest_when_corrected(*policy, screen);
   }
   return policy;
 }
