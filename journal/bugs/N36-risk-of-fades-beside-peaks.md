@@ -33,8 +33,4 @@ Up to four more measurements for each such group.
 
 `tests/cases`, case N36.
 
-## Still open, with no case
-
-- As of c1d3c1c7, by reading, and not reproduced: `risk` is an estimate, and was 0.7 to 2.4 times the truth. The manual calls it the chance of falling
-  short, and the advice promises 1% by it.
-- Fix (not tried): Audit it against many seeds, and print a cautious figure.
+[V117](V117-risk-of-shared-fades-is-rough.md) replaced the picks by strata.

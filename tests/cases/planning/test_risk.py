@@ -162,10 +162,11 @@ loss = 0.45
     )
 
 
-@case("N36")
-def test_risk_allows_for_shared_fades_beside_peaks():
-    """`risk` must allow for shared fades in every segment, also where peaks cause most misses."""
-    SEGMENTS, FADED, FADE_S = 60, 0.0005, 4
+SEGMENTS, FADED, FADE_S = 60, 0.0005, 4
+
+
+def risks_of_fades_beside_peaks():
+    """Each with its budget, from the smallest up."""
     write("sizes.csv", ["layer1", *[640 if CONTROL else 160] * 29, 640])
     scenario = write(
         "s.toml",
@@ -185,18 +186,35 @@ target_layer = 1
 loss = 0.3
 """,
     )
+    least = layercast("plan", scenario)["min_budget"]
+    return [
+        (layercast("plan", scenario, f"budget={budget}")["risk"], budget)
+        for budget in range(least, least + 6)
+    ]
+
+
+@case("N36")
+def test_risk_allows_for_shared_fades_beside_peaks():
+    """`risk` must allow for shared fades in every segment, also where peaks cause most misses."""
     # One whole segment in 60 breaks the promise. So does any fade that covers one, whatever the
     # plan.
     covers = math.exp(-1 / FADE_S) * FADE_S * (1 - math.exp(-1 / FADE_S))
     floor = 1 - math.exp(-FADED / FADE_S * (SEGMENTS - 1) * covers)
-    least = layercast("plan", scenario)["min_budget"]
-    risk, budget = min(
-        (layercast("plan", scenario, f"budget={budget}")["risk"], budget)
-        for budget in range(least, least + 6)
-    )
+    risk, budget = min(risks_of_fades_beside_peaks())
     conclude(
         risk > floor / 2,
         f"at {budget} slots the risk is given as {risk:.2g}, and is over {floor:.2g}",
+    )
+
+
+@case("V117")
+def test_risk_is_no_higher_than_the_chance_of_any_fade():
+    """Without a fade, so many outcomes cannot fail twice as often as they were planned to."""
+    ceiling = FADED + FADED / FADE_S * SEGMENTS
+    risk, budget = max(risks_of_fades_beside_peaks())
+    conclude(
+        risk < 1.2 * ceiling,
+        f"at {budget} slots the risk is given as {risk:.2g}, and is under {ceiling:.2g}",
     )
 
 

@@ -1,6 +1,7 @@
 #include "core/planner/evaluation/group_failure.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <map>
 
@@ -110,7 +111,8 @@ double share_failing(std::span<const PlacedLayer> layers, PathSet& own, const Pa
   return sum / kLanes;
 }
 
-// Lays each of many paths of the shared fades over the own losses of hundreds of phones.
+// Lays each of many paths of the shared fades over the own losses of hundreds of phones. Those that
+// fail without it are in no clump.
 std::vector<Clump> shared_fade_clumps(const UsedSlots& slots, std::span<const PlacedLayer> layers,
                                       const Group& group, const Sampling& sampling) {
   // Fewer lanes than this may fail together by chance alone.
@@ -126,12 +128,15 @@ std::vector<Clump> shared_fade_clumps(const UsedSlots& slots, std::span<const Pl
   std::array<Clump, kSizes + 1> sums{};
   double all = 0;
   PathBatch both{.heard = std::vector<Lanes>(slots.size())};
+  PathBatch no_fade = both;
+  for (Lanes& heard : no_fade.heard) heard.words.fill(~std::uint64_t{0});
   for (const PathBatch& batch : shared_paths.in_mode(0)) {
     own_paths.renew();
+    const double anyway = share_failing(layers, own_paths, no_fade, 0, both);
     for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      const double share = share_failing(layers, own_paths, batch, lane, both);
+      const double share = share_failing(layers, own_paths, batch, lane, both) - anyway;
       const double failures = batch.weight[lane] * share;
-      all += failures;
+      all += failures + batch.weight[lane] * anyway;
       if (share < kLeastShare) continue;
       Clump& sum = sums[static_cast<std::size_t>(std::sqrt(share) * kSizes)];
       sum.fraction += failures;
@@ -173,6 +178,33 @@ std::optional<double> shortest_trace_ms(const Broadcast& broadcast, const Group&
     }
   }
   return shortest;
+}
+
+// The segments that send this layer, in a few strata by their need. Each has its true share, and
+// the class in its middle stands for it.
+std::vector<Pick> strata_sending(const PlannedRun& run, std::uint32_t layer) {
+  constexpr std::size_t kStrata = 4;
+  constexpr std::size_t kPicks = 4096;
+  std::vector<Pick> picks = run.picks(kPicks, 0);
+  std::erase_if(picks, [&](const Pick& pick) { return !run.split(pick.index).sends(layer); });
+  std::array<std::vector<Pick>, kStrata> members;
+  for (std::size_t begin = 0, end = 0; begin < picks.size(); begin = end) {
+    while (end < picks.size() && picks[end].index == picks[begin].index) ++end;
+    std::vector<Pick>& its = members[(begin + end) * kStrata / (2 * picks.size())];
+    its.push_back({picks[begin].index, picks[begin].weight * static_cast<double>(end - begin)});
+  }
+  std::vector<Pick> strata;
+  double sent = 0;
+  for (std::vector<Pick>& classes : members) {
+    double share = 0;
+    for (Pick& each : classes) each.weight = share += each.weight;
+    if (share == 0) continue;
+    strata.push_back(
+        {std::ranges::lower_bound(classes, share / 2, {}, &Pick::weight)->index, share});
+    sent += share;
+  }
+  for (Pick& stratum : strata) stratum.weight /= sent;
+  return strata;
 }
 
 }  // namespace
@@ -244,11 +276,11 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
   return failure;
 }
 
-// Most failures are like those of a typical segment. But where that is a peak, long or shared fades
-// are few among them, and strike every quiet segment as well.
+// Long or shared fades are few among the failures of a peak, and strike every quiet segment as
+// well. So each stratum has its own pattern. What they leave of the mean is like a typical
+// segment's.
 GroupFailure measure_group_failure(const Scenario& scenario, const PlannedRun& run,
                                    const Group& group, double mean, double worst) {
-  constexpr std::size_t kPicks = 4;
   constexpr double kLongMemory = 0.01;
   const std::uint32_t target = group.target_layer;
   const std::uint32_t in_plan = scenario.target_in_plan(group);
@@ -256,29 +288,24 @@ GroupFailure measure_group_failure(const Scenario& scenario, const PlannedRun& r
   const bool has_fades =
       group.loss.group_fades || group.loss.cell_fades ||
       memory_over_frame(timeline.frame(), {&group.loss, group.coverage}) > kLongMemory;
-  std::map<std::size_t, double> weights;
-  double sent = 0;
-  for (const Pick& pick : run.picks(kPicks, 0)) {
-    if (run.is_steady() || !has_fades || !run.split(pick.index).sends(in_plan)) continue;
-    weights[pick.index] += pick.weight;
-    sent += pick.weight;
-  }
+  const std::vector<Pick> strata =
+      has_fades && !run.is_steady() ? strata_sending(run, in_plan) : std::vector<Pick>();
 
   // As shares of all outcomes, and not yet of the failures.
   std::vector<Clump> clumps;
   double in_clumps = 0;
   double all = 0;
   double repeated = 0;
-  double least = weights.empty() ? 0 : 1;
+  double least = strata.empty() ? 0 : 1;
   const double worst_over_mean = mean > kLeastChance ? worst / mean : 1;
-  for (const auto& [index, weight] : weights) {
+  for (const auto& [index, weight] : strata) {
     const Broadcast broadcast = run.broadcast(index, group.stream);
     const double its_mean = 1 - reach_over(broadcast, group.loss, 0, group.coverage, target,
                                            Precision::for_groups_of(scenario, 4))
                                     .chance.back();
     const GroupFailure its = measure_group_failure(scenario, timeline, broadcast, group, its_mean,
                                                    std::min(its_mean * worst_over_mean, 1.0));
-    const double part = weight / sent * its_mean;
+    const double part = weight * its_mean;
     least = std::min(least, its_mean);
     all += part;
     repeated += part * its.repeat.next;
@@ -294,9 +321,9 @@ GroupFailure measure_group_failure(const Scenario& scenario, const PlannedRun& r
       worst);
   if (all <= kLeastChance || mean <= kLeastChance) return failure;
   failure.repeat.next = std::max(failure.repeat.next, repeated / std::max(all, mean));
-  double in_typical_clumps = 0;
-  for (const Clump& clump : failure.clumps) in_typical_clumps += clump.fraction;
-  if (in_clumps <= in_typical_clumps * mean) return failure;
+  for (const Clump& clump : failure.clumps) {
+    if (mean > all) clumps.push_back({(mean - all) * clump.fraction, clump.share, clump.repeat});
+  }
   for (Clump& clump : clumps) clump.fraction /= mean;
   failure.clumps = std::move(clumps);
   return failure;
