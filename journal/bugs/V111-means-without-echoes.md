@@ -1,9 +1,10 @@
-# V111: Means and rehearsals leave out Doppler echoes
+# V111: `mean_success` leaves out Doppler echoes
 
-Status: open
+Status: fixed
 Found by: a model's check of the planner's figures.
 
-- Showed: with fixed packets, `mean_success` has 0.04% fail where true fading fails 1.1%.
-- Cause: phones follow their seat's chain, and the means predict the phones.
-- Fix (not tried): draw the phones' fading from a true field.
+- Showed: with fixed packets, `mean_success` had 0.04% fail where true fading fails 1.1%.
+- Cause: the mean followed the seat's chain alone.
+- Fix: it loses the [excess](../doppler-echoes.md), and is then not marked `exact`. The risk starts from that mean.
+- Cost: the excess is cautious, here 3.0%. Simulated phones do better than that mean: see [V231](V231-phones-follow-the-chain.md).
 - Test: case V111.

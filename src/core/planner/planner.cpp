@@ -4,6 +4,7 @@
 
 #include "core/coding/encoder.h"
 #include "core/planner/evaluation/event_edge.h"
+#include "core/planner/report/prediction.h"
 #include "core/planner/run/event_timeline.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/video/cap_choice.h"
@@ -17,6 +18,19 @@ LayerSizes sizes_of(std::span<const Bytes> layers) {
   return sizes;
 }
 
+double predicted_share(const Planner& planner, const Plan& plan, std::size_t group) {
+  const Scenario& scenario = planner.scenario();
+  Planner::Memory& memory = planner.memory_for(plan.segment);
+  const Group& struck = memory.given().groups[group];
+  if (scenario.ladder_of(struck).highest_sent(plan.allocation) < struck.target_layer) return 0;
+  // An edge spares this segment's own failures, and not those of the other sizes.
+  const bool stands_alone =
+      memory.problem().classes().size() > 1 && is_at_edge_of_part(memory.given(), plan.segment);
+  const double as_planned = stands_alone ? success_in_segment(scenario, struck, plan.allocation)
+                                         : memory.decision().successes_when_sent[group];
+  return success_under_events(scenario, plan.segment, plan.allocation, group, as_planned);
+}
+
 Plan plan_with(const Planner& planner, RunId run, std::uint32_t segment,
                std::span<const Bytes> layers, Allocation allocation) {
   const Scenario& scenario = planner.scenario();
@@ -24,15 +38,9 @@ Plan plan_with(const Planner& planner, RunId run, std::uint32_t segment,
             .segment = segment,
             .packet_bytes = scenario.packet_bytes,
             .seed = scenario.seed,
-            .allocation = std::move(allocation),
-            .predicted = planner.memory_for(segment).decision().successes_when_sent};
-  for (std::size_t group = 0; group < scenario.groups.size(); ++group) {
-    const Group& its = scenario.groups[group];
-    auto& share = plan.predicted[group];
-    share = scenario.ladder_of(its).highest_sent(plan.allocation) < its.target_layer
-                ? 0
-                : success_at_event_edge(scenario, segment, plan.allocation, group, share);
-  }
+            .allocation = std::move(allocation)};
+  for (std::size_t group = 0; group < scenario.groups.size(); ++group)
+    plan.predicted.push_back(predicted_share(planner, plan, group));
   for (const Mode& mode : scenario.modes) plan.mode_bytes.push_back(mode.packet_bytes);
   plan.contents = contents_of(plan, layers);
   return plan;

@@ -113,4 +113,12 @@ Scenario under_events(const Scenario& scenario, const StruckSegments& struck) {
   return during;
 }
 
+bool is_at_edge_of_part(const Scenario& during, std::uint32_t segment) {
+  if (!during.part) return false;
+  const std::uint64_t on_air = 1 + divide_up(during.spread_ms.value_or(0), during.segment_ms);
+  return std::ranges::none_of(during.part->ranges(), [&](Range range) {
+    return range.begin + on_air <= segment && segment + on_air < range.end;
+  });
+}
+
 }  // namespace layercast::inline scenario

@@ -29,4 +29,8 @@ std::optional<std::string> obstacle_to_planned_events(const Scenario& scenario);
 // moves are the scenario's, and its `part` is those segments.
 Scenario under_events(const Scenario& scenario, const StruckSegments& struck);
 
+// In such a scenario, whose spread is settled: whether one of its events may begin or end while
+// this segment is on air.
+bool is_at_edge_of_part(const Scenario& during, std::uint32_t segment);
+
 }  // namespace layercast::inline scenario

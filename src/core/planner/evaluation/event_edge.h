@@ -1,5 +1,5 @@
-// A segment at the edge of a planned event is planned as if it lay wholly within it, but its phones
-// meet the event only in some slots.
+// A segment that planned events touch is planned on one channel that is no better than theirs. Its
+// phones meet each event only in the slots that it covers, and at their own seat in its range.
 #pragma once
 
 #include <cstdint>
@@ -9,10 +9,9 @@
 
 namespace layercast::inline planner {
 
-// A group's expected share in a segment that sends its target, if it is `wholly_struck` with the
-// planned events on all slots. The failures shrink as they do on a sample of paths that meet the
-// events both ways. Where that has none, they stay.
-double success_at_event_edge(const Scenario& scenario, std::uint32_t segment,
-                             const Allocation& allocation, std::size_t group, double wholly_struck);
+// A group's expected share in a segment that sends its target, from its share `as_planned` and a
+// sample of paths that meet the events as phones do.
+double success_under_events(const Scenario& scenario, std::uint32_t segment,
+                            const Allocation& allocation, std::size_t group, double as_planned);
 
 }  // namespace layercast::inline planner

@@ -10,6 +10,7 @@
 #include "core/planner/evaluation/run_share.h"
 #include "core/planner/probability/chance.h"
 #include "core/scenario/moves.h"
+#include "core/scenario/planned_events.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -79,6 +80,15 @@ class MetRun {
   std::unique_ptr<const PlannedRun> weighed_;
 };
 
+// It refers to both arguments.
+Attendance without_event_edges(const Scenario& scenario, const Attendance& attendance) {
+  if (!scenario.part) return attendance;
+  return [&](const Group& its, std::uint32_t segment) {
+    if (is_at_edge_of_part(scenario, segment)) return 0.0;
+    return attendance ? attendance(its, segment) : 1.0;
+  };
+}
+
 // Each group's share of the outcomes.
 std::vector<double> shares_of_crowd(const Scenario& scenario, const Attendance& attendance) {
   std::vector<double> shares;
@@ -94,15 +104,11 @@ std::vector<double> shares_of_crowd(const Scenario& scenario, const Attendance& 
   return shares;
 }
 
-// `has_floor` tells whether the worst phone's bound holds for the segments as `run` weighs them.
-void add_risk(const Scenario& scenario, const PlannedRun& run, const Group& group, bool has_floor,
+void add_risk(const Scenario& scenario, const PlannedRun& run, const Group& group,
               GroupPrediction& prediction) {
   const double shed = run.shed_share(scenario.target_in_plan(group));
-  const double truly =
-      prediction.mean_success - lost_to_echoes(scenario, run, run.classes(), group);
-  const double worst =
-      has_floor ? prediction.worst_success : std::min(prediction.worst_success, truly);
-  const double mean = failure_when_sent(std::max(truly, worst), shed);
+  const double mean = failure_when_sent(prediction.mean_success, shed);
+  const double worst = std::min(prediction.worst_success, prediction.mean_success);
   const bool all_alike = kinds_of_phone(group.loss, 0, 1).size() == 1;
   GroupFailure failure = measure_group_failure(scenario, run, group, mean,
                                                all_alike ? mean : failure_when_sent(worst, shed));
@@ -137,12 +143,23 @@ std::vector<double> successes_when_sent(const Scenario& scenario, const PlannedR
   std::vector<double> successes(scenario.groups.size());
   in_parallel(successes.size(), threads_for(run.block().size()), [&](std::size_t index) {
     const Group& group = scenario.groups[index];
-    const MetRun met(scenario, run, group, attendance);
+    const MetRun met(scenario, run, group, without_event_edges(scenario, attendance));
     const double success = met.success();
     const double shed = met.run().shed_share(scenario.target_in_plan(group));
     successes[index] = run.is_steady() ? success : 1 - failure_when_sent(success, shed);
   });
   return successes;
+}
+
+double success_in_segment(const Scenario& scenario, const Group& group,
+                          const Allocation& allocation) {
+  constexpr std::size_t kBatches = 8;
+  if (group.target_layer == 0) return 1;
+  if (std::ranges::none_of(allocation.layers, &LayerAllocation::packets)) return 0;
+  const Broadcast broadcast(scenario.timeline(), allocation, scenario.ladder_of(group));
+  const Reach reach = reach_over(broadcast, group.loss, 0, group.coverage, group.target_layer,
+                                 Precision::for_groups_of(scenario, kBatches));
+  return reach.chance.back();
 }
 
 std::vector<GroupPrediction> predict_worst_phones(const Scenario& scenario, const PlannedRun& run,
@@ -190,9 +207,12 @@ Prediction predict(const Scenario& scenario, const PlannedRun& run,
       its.worst_success = means.mean_success;
       its.worst_certainty = means.mean_certainty;
     }
-    its.mean_success = std::max(means.mean_success, has_floor ? its.worst_success : 0.0);
-    its.mean_certainty = means.mean_certainty;
-    add_risk(scenario, met.run(), group, has_floor, its);
+    const double of_echoes = lost_to_echoes(scenario, met.run(), met.run().classes(), group);
+    its.mean_success =
+        std::max(means.mean_success - of_echoes, has_floor ? its.worst_success : 0.0);
+    its.mean_certainty =
+        std::max(means.mean_certainty, of_echoes > 0 ? Certainty::kBound : Certainty::kExact);
+    add_risk(scenario, met.run(), group, its);
   });
   const std::vector<double> shares = shares_of_crowd(scenario, attendance);
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {

@@ -13,9 +13,14 @@ namespace layercast::inline planner {
 // Of the segments that are not shed, from the success over all.
 double failure_when_sent(double success, double shed);
 
-// For each group, the share of its judged phones that reach the target where it is sent.
+// For each group, the share of its judged phones that reach the target where it is sent. It leaves
+// out the segments at the edges of planned events.
 std::vector<double> successes_when_sent(const Scenario& scenario, const PlannedRun& run,
                                         const Attendance& attendance = {});
+
+// The same for one group in one segment. The scenario's spread must be settled.
+double success_in_segment(const Scenario& scenario, const Group& group,
+                          const Allocation& allocation);
 
 struct GroupPrediction {
   // Of the target layer, among the judged phones.
