@@ -28,8 +28,9 @@ A run of over about 60 different sizes, on a trace under shared fades, gets the 
 
 `Audit/Motley/4` and `Audit/MotleyWithoutShedding/4`, which must end within the unit tests' time limit.
 
-## Still open, with no case
+## Many sizes
 
-- As of c1d3c1c7, by reading, and not reproduced: A trace under shared fades, with over 60 sizes or a strict promise, gets a loose proof: a sixth more
-  slots, and far more under heavy fades. Slow fading with a line of sight can ask for 15 times too many packets, or be refused.
-- Fix (not tried): Sample only the few sizes that set the budget. Say in `plan` that the answer is loose.
+Such a run now samples the sizes to which the proof gives most failures, as many as cost about a second together. The others keep the proof.
+The case B71 needs 118 slots for 133, and 4.9 s of CPU time for 3.6 s.
+
+[V233](V233-strict-promise-on-a-faded-trace.md) and [V234](V234-slow-fading-with-a-line-of-sight.md) are left over.

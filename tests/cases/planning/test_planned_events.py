@@ -148,3 +148,66 @@ def test_the_budget_without_the_margin_is_accepted_with_a_planned_event():
         return not applied["feasible"], f"{named} slots are named, {applied['min_budget']} needed"
 
     judge(lambda: is_refused(file), lambda: is_refused(on_a_trace))
+
+
+@case("V116")
+def test_peaks_at_the_edge_of_an_event_lend_no_failures_to_other_segments():
+    """The two peaks would fail within the event, but it meets under a third of their slots."""
+    file = scenario(
+        budget=100,
+        packet_bytes=100,
+        promise=0.9,
+        deadline_ms=5000,
+        spread_ms=4900,
+        video={"sizes": sizes(2 * [4000] + 8 * [1000])},
+        group=[group("a", 4000, loss=0.05)],
+        event=[event(5, 20, "a", loss=0.5, planned=True)],
+    )
+    row = layercast("simulate", file, at_min_budget(file))["groups"][0]
+    conclude(
+        abs(row["predicted"] - row["share"]) < 0.001,
+        f"predicted {row['predicted']:.2%}, measured {row['share']:.2%}",
+    )
+
+
+@case("V230")
+def test_each_seat_is_predicted_at_its_own_place_in_an_events_range_of_fades():
+    file = scenario(
+        budget=100,
+        packet_bytes=100,
+        promise=0.9,
+        video={"layer_packets": [20]},
+        group=[group("a", 4000, loss=0.1, burst_ms=20)],
+        event=[event(0, 100, "a", loss=[0, 0.4], burst_ms=20, planned=True)],
+    )
+    row = layercast("simulate", file, at_min_budget(file))["groups"][0]
+    conclude(
+        abs(row["predicted"] - row["share"]) < 0.002,
+        f"predicted {row['predicted']:.2%}, measured {row['share']:.2%}",
+    )
+
+
+@case("V114")
+def test_an_accepted_plan_bounds_the_worst_start_in_a_groups_own_trace():
+    trace = trace_with_an_outage()
+
+    def falls_short(segments, **fades):
+        step = segments // 4
+        file = scenario(
+            budget=200,
+            segments=segments,
+            packet_bytes=16,
+            video={"layer_packets": [20]},
+            group=[group("a", 1000, trace=trace)],
+            event=[
+                event(at, step - 2, "a", loss=0.01, planned=True, **fades)
+                for at in range(0, segments, step)
+            ],
+        )
+        plan = layercast("plan", file, at_min_budget(file))
+        bound = plan["groups"][0]["worst_success"]
+        # The outage costs one segment in a pass, or more.
+        is_right = plan["feasible"] and 0.99 <= bound <= 0.998
+        return not is_right, f"feasible is {plan['feasible']}, at {bound:.2%}"
+
+    judge(lambda: falls_short(400), lambda: falls_short(40), lambda: falls_short(400, burst_ms=20))

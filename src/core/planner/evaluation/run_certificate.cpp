@@ -1,10 +1,12 @@
 #include "core/planner/evaluation/run_certificate.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "core/base/parallel.h"
 #include "core/base/random.h"
 #include "core/planner/evaluation/echo_excess.h"
+#include "core/planner/evaluation/trace_cover.h"
 #include "core/planner/made_once.h"
 
 namespace layercast::inline planner {
@@ -65,6 +67,8 @@ class PlacedRun {
   }
 
  private:
+  friend struct PlacedPart;
+
   static constexpr std::size_t kMostSlotsKept = 20'000'000;
 
   std::shared_ptr<const PlacedSegment> placed(std::size_t index) const {
@@ -120,6 +124,33 @@ class PlacedRun {
   mutable std::vector<MadeOnce<std::shared_ptr<const PlacedSegment>>> kept_;
 };
 
+// What a part's cases refer to.
+struct PlacedPart {
+  explicit PlacedPart(const MetPart& its)
+      : part(its), placed(*its.run), lost(placed.lost_anyway(*its.promise)) {
+    for (const std::vector<std::uint32_t>& all : its.run->policy().problem().segments_by_class())
+      std::erase_if(segments.emplace_back(all),
+                    [&](auto one) { return !its.segments.contains(one); });
+  }
+
+  double share_of(std::size_t index) const {
+    return static_cast<double>(segments[index].size()) / static_cast<double>(part.segments.count());
+  }
+
+  Cases cases() const {
+    Cases found = placed.cases_of(*part.promise, lost);
+    found.segments = segments;
+    for (std::size_t index = 0; index < lost.size(); ++index)
+      found.weights[index] = share_of(index) * (1 - lost[index]);
+    return found;
+  }
+
+  const MetPart& part;
+  PlacedRun placed;
+  std::vector<double> lost;
+  std::vector<std::vector<std::uint32_t>> segments;
+};
+
 std::vector<Finding> find_all(const PlannedRun& run, std::span<const Claim> claims,
                               const Inquiry& inquiry) {
   if (claims.empty()) return {};
@@ -139,6 +170,20 @@ std::vector<Finding> certify(const PlannedRun& run, std::span<const Claim> claim
 std::vector<Finding> sample_failures(const PlannedRun& run, std::span<const Claim> claims,
                                      std::size_t picks) {
   return find_all(run, claims, {.tight = true, .steering_picks = picks});
+}
+
+double failure_from_one_start(std::span<const MetPart> parts, double allowed) {
+  std::deque<PlacedPart> placed;
+  std::vector<PartOnTrace> on_trace;
+  double lost = 0;
+  for (const MetPart& part : parts) {
+    if (part.segments.empty()) continue;
+    const PlacedPart& its = placed.emplace_back(part);
+    on_trace.push_back({its.cases(), part.promise->phones.front().phone, part.share});
+    for (std::size_t index = 0; index < its.lost.size(); ++index)
+      lost += part.share * its.share_of(index) * its.lost[index];
+  }
+  return std::min(lost + prove_over_parts(on_trace, allowed), 1.0);
 }
 
 }  // namespace layercast::inline planner

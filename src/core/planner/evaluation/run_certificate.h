@@ -32,4 +32,17 @@ std::vector<Finding> certify(const PlannedRun& run, std::span<const Claim> claim
 std::vector<Finding> sample_failures(const PlannedRun& run, std::span<const Claim> claims,
                                      std::size_t picks);
 
+// The segments of a run that one set of plans sends, as one phone meets them.
+struct MetPart {
+  const PlannedRun* run = nullptr;
+  const Promise* promise = nullptr;
+  RangeSet segments;
+  // Of the phone's outcomes.
+  double share = 0;
+};
+
+// A bound on the failure from the worst start in a trace that the phone replays through all parts,
+// and 1 if there is none.
+double failure_from_one_start(std::span<const MetPart> parts, double allowed);
+
 }  // namespace layercast::inline planner

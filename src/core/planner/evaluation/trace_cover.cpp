@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "core/base/parallel.h"
@@ -188,27 +189,46 @@ class LoopProof {
         offsets_(offsets),
         limit_(limit),
         cells_(loop, cases.slots.frame_ms),
-        frames_(loop.period * loop.interval_ms / cases.slots.frame_ms) {}
+        frames_(loop.period * loop.interval_ms / cases.slots.frame_ms),
+        proven_(cases.size()) {}
 
   // A case that nowhere fails more often than `ample` is looked at no closer.
-  TraceProof find(double ample) const {
+  TraceProof find(double ample) {
     auto [found, neglected] = by_sweeps(limit_, ample);
     if (hangs_on(neglected, found.bound, limit_))
       found = lower_of(found, by_sweeps(kCloserLook * limit_, 0).first);
     // Where the mean counts, the certifier has a sample of that.
     if (!has_shared_fades(phone_) || found.is_of_mean || found.bound <= limit_ / 2) return found;
     const FadedSweep sample(cases_.slots, phone_, loop_, limit_, cases_.key);
-    if (!sample.is_affordable()) return found;
-    Counted sampled = over_cases([&](std::size_t /*index*/, std::span<const PlacedLayer> layers) {
-      return sample.failing(layers);
-    });
+    const std::vector<bool> chosen = worth_sampling(sample);
+    if (chosen.empty()) return found;
+    auto [sampled, left_out] = swept(limit_, ample, &sample, chosen);
     sampled.in_pass.bound = sample.bound_in_pass(sampled.in_pass.bound);
     if (sampled.walked) {
       const RangeSet segments = walked_segments();
       sampled.walked =
           sample.bound_in_run(*sampled.walked, segments.count(), segments.ranges().size());
     }
-    return lower_of(found, sampled.worse(cases_.start_weight));
+    TraceProof closer = sampled.worse(cases_.start_weight);
+    closer.add({left_out});
+    return lower_of(found, closer);
+  }
+
+  bool meets_whole_pass() const { return phone_.segments >= frames_; }
+
+  // Adds each start's failure. Where that is sampled, it returns the sample, which has the margin.
+  std::optional<FadedSweep> add_by_start(double share, std::vector<double>& sums) {
+    sums.resize(cells_.size());
+    auto [found, neglected] = swept(limit_, 0);
+    std::optional<FadedSweep> sample;
+    if (has_shared_fades(phone_) && found.in_pass.bound > limit_ / 2) {
+      const FadedSweep faded(cases_.slots, phone_, loop_, limit_, cases_.key);
+      if (const std::vector<bool> chosen = worth_sampling(faded); !chosen.empty())
+        std::tie(found, neglected) = swept(limit_, 0, &sample.emplace(faded), chosen);
+    }
+    for (std::size_t start = 0; start < sums.size(); ++start)
+      sums[start] += share * (found.by_start[start] + neglected);
+    return sample;
   }
 
  private:
@@ -222,23 +242,50 @@ class LoopProof {
 
     TraceProof in_pass;
     std::optional<double> walked;
+    std::vector<double> by_start;
   };
 
-  // With the part of the bound that is for what the sweeps neglect.
-  std::pair<TraceProof, double> by_sweeps(double limit, double ample) const {
+  // With the failure that the sweeps neglect. The `chosen` cases are sampled instead.
+  std::pair<Counted, double> swept(double limit, double ample, const FadedSweep* sample = nullptr,
+                                   const std::vector<bool>& chosen = {}) {
     const std::size_t work =
         cases_.size() == 1 ? kWork : std::max(kRunWork / cases_.size(), kLeastWork);
     std::vector<double> neglected(cases_.size());
-    TraceProof found = over_cases([&](std::size_t index, std::span<const PlacedLayer> layers) {
-                         const TraceSweep sweep(cases_.slots, phone_, layers, loop_, limit);
-                         const bool is_ample = sweep.most() <= ample;
-                         neglected[index] = is_ample ? sweep.most() : sweep.neglected();
-                         return is_ample ? std::vector<FailingOffsets>() : sweep.failing(work);
-                       }).worse(cases_.start_weight);
-    const double all =
-        std::inner_product(neglected.begin(), neglected.end(), cases_.weights.begin(), 0.0);
-    found.add({all});
-    return {found, all};
+    const Counted found = over_cases([&](std::size_t index, std::span<const PlacedLayer> layers) {
+      if (sample != nullptr && chosen[index]) return sample->failing(layers);
+      const TraceSweep sweep(cases_.slots, phone_, layers, loop_, limit);
+      const bool is_ample = sweep.most() <= ample;
+      neglected[index] = is_ample ? sweep.most() : sweep.neglected();
+      auto failing = is_ample ? std::vector<FailingOffsets>() : sweep.failing(work);
+      proven_[index] = cases_.weights[index] * mean_offset(loop_, failing);
+      return failing;
+    });
+    return {found,
+            std::inner_product(neglected.begin(), neglected.end(), cases_.weights.begin(), 0.0)};
+  }
+
+  // Likewise, and the bound includes it.
+  std::pair<TraceProof, double> by_sweeps(double limit, double ample) {
+    const auto [counted, neglected] = swept(limit, ample);
+    TraceProof found = counted.worse(cases_.start_weight);
+    found.add({neglected});
+    return {found, neglected};
+  }
+
+  // The cases to which the proof gave most failures. Empty if the others alone pass the limit.
+  std::vector<bool> worth_sampling(const FadedSweep& sample) const {
+    const std::size_t affordable = sample.affordable_sizes();
+    std::vector<std::size_t> ranked(cases_.size());
+    std::iota(ranked.begin(), ranked.end(), 0);
+    std::ranges::stable_sort(ranked, std::greater(), [&](auto index) { return proven_[index]; });
+    std::vector<bool> chosen(ranked.size(), true);
+    double others = 0;
+    for (std::size_t rank = affordable; rank < ranked.size(); ++rank) {
+      chosen[ranked[rank]] = false;
+      others += proven_[ranked[rank]];
+    }
+    if (affordable == 0 || others > std::max(limit_, 0.0)) chosen.clear();
+    return chosen;
   }
 
   // Several cases are added up in cells.
@@ -256,7 +303,7 @@ class LoopProof {
       const std::vector<FailingOffsets> failing = weighted(0);
       if (!is_walked()) return {in_pass(failing)};
       cells_.walk(cells_.of(failing), cases_.segments.front(), by_start);
-      return {in_pass(failing), std::ranges::max(by_start)};
+      return {in_pass(failing), std::ranges::max(by_start), by_start};
     }
 
     // For each cell, its failure over the cases.
@@ -272,7 +319,7 @@ class LoopProof {
         if (is_walked()) cells_.walk(some[at], cases_.segments[first + at], by_start);
       }
     }
-    return {in_pass(cells_.offsets_of(mean)), worst_start(by_start, mean)};
+    return {in_pass(cells_.offsets_of(mean)), worst_start(by_start, mean), by_start};
   }
 
   bool is_walked() const { return offsets_ == Offsets::kWorst && !cases_.segments.empty(); }
@@ -301,7 +348,7 @@ class LoopProof {
   std::optional<double> worst_start(std::span<const double> by_start,
                                     std::span<const double> mean) const {
     const std::uint32_t segments = phone_.segments;
-    if (is_walked() && (segments >= frames_ || cases_.start_weight > 0))
+    if (is_walked() && (meets_whole_pass() || cases_.start_weight > 0))
       return std::ranges::max(by_start);
     std::optional<double> worst;
     for (std::size_t start = 0; start < by_start.size(); ++start) {
@@ -322,6 +369,8 @@ class LoopProof {
   double limit_;
   LoopCells cells_;
   double frames_;  // In a pass.
+  // Each case's part of the mean failure, by the latest sweeps.
+  std::vector<double> proven_;
 };
 
 }  // namespace
@@ -335,6 +384,44 @@ TraceProof prove_on_traces(const Cases& cases, const PhoneModel& phone, Offsets 
   for (const TraceLoop& loop : loops)
     proof.add(LoopProof(cases, phone, loop, offsets, limit).find(share * limit / loops.size()));
   return proof;
+}
+
+double prove_over_parts(std::span<const PartOnTrace> parts, double limit) {
+  const PhoneModel& phone = parts.front().phone;
+  // The most that one segment counts, as a multiple of an even share.
+  double heaviest = 1;
+  for (const auto& [cases, its, share] : parts) {
+    for (std::size_t mode = 0; mode < std::max<std::size_t>(its.loss->modes.size(), 1); ++mode) {
+      const std::shared_ptr<const LossTrace> trace = PhoneChannel(its, mode).trace;
+      if (!trace || trace != PhoneChannel(phone, mode).trace) return 1;
+    }
+    for (std::size_t index = 0; index < cases.size(); ++index) {
+      const auto segments = static_cast<double>(cases.segments[index].size());
+      heaviest = std::max(heaviest,
+                          share * cases.weights[index] * phone.segments / std::max(segments, 1.0));
+    }
+  }
+  TraceProof proof;
+  for (const TraceLoop& loop : loops_of(phone)) {
+    std::vector<double> by_start;
+    std::optional<FadedSweep> sample;
+    // Where it is luck which frames the run meets, no part is charged with the worst of them.
+    double by_luck = 0;
+    for (const auto& [cases, its, share] : parts) {
+      LoopProof part(cases, its, loop, Offsets::kWorst, limit);
+      if (auto used = part.add_by_start(share, by_start)) sample = std::move(used);
+      Cases any_order = cases;
+      if (cases.size() == 1) any_order.segments = {};
+      by_luck +=
+          part.meets_whole_pass()
+              ? 1
+              : share * LoopProof(any_order, its, loop, Offsets::kWorst, limit).find(0).bound;
+    }
+    double worst = std::ranges::max(by_start);
+    if (sample) worst = heaviest * sample->bound_in_run(worst / heaviest, phone.segments);
+    proof.add({std::min(worst, by_luck)});
+  }
+  return proof.bound;
 }
 
 }  // namespace layercast::inline planner

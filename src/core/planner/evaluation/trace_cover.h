@@ -46,4 +46,16 @@ struct TraceProof {
 TraceProof prove_on_traces(const Cases& cases, const PhoneModel& phone, Offsets offsets,
                            double limit, bool tight);
 
+// Some segments of a run, with their own plans and further losses.
+struct PartOnTrace {
+  Cases cases;
+  PhoneModel phone;
+  // Of the phone's outcomes.
+  double share = 0;
+};
+
+// For a phone that keeps one start through all parts. It is 1 unless it replays the same traces in
+// each, in every mode.
+double prove_over_parts(std::span<const PartOnTrace> parts, double limit);
+
 }  // namespace layercast::inline planner

@@ -69,6 +69,31 @@ double failure_in_part(const Planner& planner, std::size_t part, std::size_t gro
   return has_trace({&planner.given().groups[group].loss}) ? std::min(bound, walked) : walked;
 }
 
+// A phone has only one start in its group's own trace, which is seldom the worst in every part.
+double failure_on_own_trace(const Planner& planner, std::size_t group,
+                            std::span<const double> shares, bool is_planned_for) {
+  const Group& its = planner.given().groups[group];
+  if (its.target_layer == 0 || !has_trace({&its.loss})) return 1;
+  const std::vector<Planner::Memory*> memories = planner.memories();
+  std::vector<std::vector<Promise>> spots;
+  for (Planner::Memory* memory : memories) {
+    spots.push_back(
+        promises_of(is_planned_for ? memory->assumed() : memory->settled(), Protect::kWorstPhone));
+    std::erase_if(spots.back(), [&](const Promise& promise) { return promise.group != group; });
+    if (spots.back().size() != spots.front().size()) return 1;
+  }
+  double worst = 0;
+  for (std::size_t spot = 0; spot < spots.front().size(); ++spot) {
+    std::vector<MetPart> parts(memories.size());
+    for (std::size_t part = 0; part < parts.size(); ++part) {
+      parts[part] = {&memories[part]->run(), &spots[part][spot], memories[part]->served_segments(),
+                     shares[part]};
+    }
+    worst = std::max(worst, failure_from_one_start(parts, 1 - planner.given().plan_for));
+  }
+  return worst;
+}
+
 Prediction mixed(const Planner& planner, std::span<const Prediction> parts, bool is_planned_for) {
   const Scenario& scenario = planner.given();
   Prediction whole{std::vector<GroupPrediction>(parts.front().groups.size())};
@@ -82,7 +107,8 @@ Prediction mixed(const Planner& planner, std::span<const Prediction> parts, bool
         const double bound = 1 - parts[part].groups[index].worst_success;
         success -= failure_in_part(planner, part, index, bound, weights[part], is_planned_for);
       }
-      return std::max(success, 0.0);
+      if (success >= scenario.plan_for) return success;
+      return std::max(success, 1 - failure_on_own_trace(planner, index, weights, is_planned_for));
     };
     // A phone that stays at home meets the parts by their lengths, whoever visits.
     group.worst_success = worst_by(shares_of(planner));
