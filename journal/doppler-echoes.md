@@ -38,7 +38,23 @@ The certificate, the tables and the headrooms add it. The sum takes one pass, be
 A sparse layer is taken to meet the peak of every echo. That causes the waste in the third row, but nobody knows a crowd's Doppler frequency to a few percent.
 A search would otherwise pick 19 or 21 packets to dodge 20, and a larger budget could fail where a smaller one fits.
 
-Phones keep their chain, since their losses must not depend on the plan. So stored runs replay as before. A rehearsal, `mean_success` and `risk` leave the excess out.
+Phones keep their chain, since their losses must not depend on the plan. So stored runs replay as before. A rehearsal leaves the excess out.
+
+## Even fades
+
+A slower chain does not help a layer with few packets to spare ([V112](bugs/V112-briefest-fades.md)). By Rice's crossing rate, the planner knows how many true
+fades the packets meet on average, and that bounds the chance of any loss. With spare packets it counts the fades that outlast them, by Rayleigh's law
+of lengths. What that exceeds the chain's chance of such a fade is added to the excess.
+
+Using the proven bound for all spares up to a fade's length was not built. By hand it triples the failure of slow fading under drift.
+
+The product was then held against 200,000 exact Gaussian paths for each of 217 cases: 4 to 80 even packets, k from 0 to 50, up to 2.1 periods apart, and none
+to three quarters of them spare. Each had the margin at which 0.5% or 5% truly fail. Six more gave no answer within 5 s.
+
+| True failure over the bound | Worst | Median |
+|---|---|---|
+| da52f6c8 | 1.24 | |
+| With KA4 and V112 | 1.01, with a standard error of 0.03 | About 0.5 |
 
 ## What lost
 

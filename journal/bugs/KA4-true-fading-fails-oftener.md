@@ -10,6 +10,6 @@ Found by: a model's reading of the journal and the manual of c1d3c1c7.
 - Cause: the power's correlation is the square of J0, which has an echo every half period. The chain has forgotten by then.
 - Fix: the [excess](../doppler-echoes.md) also matches that correlation, at the most that any threshold keeps of it.
 - Measured: a model of the rule outside the product, against 100,000 exact Gaussian paths in each of 1,008 cases: 4 to 40 even packets, 0.02 to 4 periods
-  apart, at margins of -3 to 25 dB. Where 0.5% is allowed, the worst true failure fell from 0.67% to 0.43%. That is no proof, and [V112](V112-briefest-fades.md) remains.
+  apart, at margins of -3 to 25 dB. Where 0.5% is allowed, the worst true failure fell from 0.67% to 0.43%. That is no proof: see [V232](V232-fading-bound-is-measured.md).
 - Cost: sparse layers of those cases carry 1.6% fewer source packets on average, and 29% at worst. Dense ones are unchanged.
 - Test: `EchoExcess.CoversTrueRayleighFading` and `DopplerEcho.SlowsSparsePacketsUnderRayleighFading`.

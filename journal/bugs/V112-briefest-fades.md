@@ -1,9 +1,10 @@
-# V112: A dense layer with no packet to spare fails oftener than its bound
+# V112: A dense layer with few packets to spare fails oftener than its bound
 
-Status: open
+Status: fixed
 Found by: a model's check of the planner's figures.
 
 - Showed: 60 of 60 packets in 2 s, at 0.4 Hz and 26 dB, fail 9.4% of the blocks under true fading, for a bound of 5.3%.
-- Cause (by reading): a chain forgets at most 32 times in a period, so it has fewer of the briefest fades. A slower chain does not help.
-- Fix (not tried): add an excess from a chain without that limit.
+- Cause: a chain lengthens the briefest fades, so it has fewer. Its fades are also exponential, so more of them fall between two packets.
+- Fix: the excess has a term for [even fades](../doppler-echoes.md#even-fades). The bound is now 10.1%.
+- Cost: lte-stadium keeps its smallest budget, also at 1 Hz and with 3 dB of drift. A worst phone under fading is no longer marked `exact`.
 - Test: case V112.

@@ -5,7 +5,7 @@ import math
 import random
 
 from cases.harness.case import CONTROL, conclude, need, write
-from cases.harness.commands import as_json
+from cases.harness.commands import as_json, simulate
 from cases.marks import case
 
 PACKETS, SOURCES, RICIAN_K, MARGIN_DB = 20, 9, 4, 3
@@ -41,7 +41,7 @@ fading = {{ doppler_hz = {doppler_hz}, rician_k = {k} }}
 """
 
 
-def plan_for_even_packets(channel, packets=PACKETS, sources=SOURCES):
+def even_packets(channel, packets=PACKETS, sources=SOURCES):
     scenario = f"""
 budget = {packets}
 segment_ms = 2000
@@ -50,7 +50,11 @@ video.layer_kbps = [{sources * 4}]
 coding.packets = [{packets}]
 {channel}
 """
-    return as_json("plan", write("s.toml", scenario))
+    return write("s.toml", scenario)
+
+
+def plan_for_even_packets(*given):
+    return as_json("plan", even_packets(*given))
 
 
 @case("S142")
@@ -113,3 +117,25 @@ def test_the_bound_holds_for_dense_packets_with_none_to_spare():
     planned = 1 - plan["groups"][0]["worst_success"]
     true = true_failure(0.4, [packet / 30 for packet in range(60)], 60, 26, 0)
     conclude(true <= planned + 0.012, f"{planned:.2%} should fail, and {true:.2%} do")
+
+
+@case("V231")
+def test_simulated_phones_meet_the_doppler_echoes():
+    run = simulate(even_packets(link(10)), "--best-effort")
+    missed, true = 1 - run["groups"][0]["share"], true_failure(10)
+    conclude(true <= missed + 0.004, f"{missed:.2%} fail, and {true:.2%} under true fading")
+
+
+@case("V232")
+def test_the_bound_holds_for_a_layer_that_mostly_fails():
+    plan = plan_for_even_packets(link(2, -0.5), 40, 20)
+    planned = 1 - plan["groups"][0]["worst_success"]
+    true = true_failure(2, [packet / 20 for packet in range(40)], 20, -0.5)
+    conclude(true <= planned + 0.015, f"{planned:.2%} should fail, and {true:.2%} do")
+
+
+@case("V234")
+def test_slow_fading_with_a_line_of_sight_is_planned_closely():
+    need(true_failure(0.5, EVEN, 9, 5, 10) < 0.0025, "true fading needs more packets")
+    plan = plan_for_even_packets(link(0.5, 5, 10))
+    conclude(plan["feasible"], f"the bound is {plan['groups'][0]['worst_success']:.2%}")

@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "core/base/portable_math.h"
+#include "core/channel/radio/true_fades.h"
 
 namespace layercast::inline channel {
 namespace {
@@ -52,10 +53,11 @@ PoissonRace race(double y, double k) {
   return sum;
 }
 
-struct Fades {
-  double share = 0;
-  double per_period = 0;
-};
+double blurred_k(const Fading& fading) {
+  // The BLER curve blurs a threshold as much as fading of this factor would.
+  constexpr double kCurveAsRicianK = 800;
+  return fading.rician_k / (1 + fading.rician_k / kCurveAsRicianK);
+}
 
 // Rice's distribution and level-crossing rate, at so many dB below the mean.
 Fades fades_below(double depth_db, double k) {
@@ -102,13 +104,13 @@ int SlowDrift::draw_step(Random& random) {
 
 double Fading::ticks_per_ms() const { return 32 * periods_per_ms(*this); }
 
-// A fade lies below the SINR for a BLER of a half.
+Fades true_fades(const Fading& fading, double margin_db) {
+  return fades_below(margin_db + kToHalfDb, blurred_k(fading));
+}
+
 TwoStateChain Fading::chain_at(double margin_db) const {
-  // The BLER curve blurs that threshold as much as fading of this factor would.
-  constexpr double kCurveAsRicianK = 800;
   constexpr double kRareInPeriod = 0.05;
-  const double k = rician_k / (1 + rician_k / kCurveAsRicianK);
-  const Fades fades = fades_below(margin_db + kToHalfDb, k);
+  const Fades fades = true_fades(*this, margin_db);
   TwoStateChain chain{.clock = TwoStateChain::Clock::kMilliseconds,
                       .bad_share = fades.share,
                       .forget_rate = ticks_per_ms()};
@@ -124,7 +126,7 @@ TwoStateChain Fading::chain_at(double margin_db) const {
   const double rare = kRareInPeriod * periods_per_ms(*this);
   const double slowed = chain.forget_rate * chain.bad_share;
   if (slowed >= rare) return chain;
-  const Fades shallow = fades_below(margin_db, k);
+  const Fades shallow = fades_below(margin_db, blurred_k(*this));
   const double begins =
       std::clamp(doppler_hz / 1000 * shallow.per_period / (1 - shallow.share), slowed, rare);
   chain.forget_rate = std::min(chain.forget_rate - slowed + begins, ticks_per_ms());

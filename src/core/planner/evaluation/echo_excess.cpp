@@ -5,6 +5,7 @@
 
 #include "core/base/portable_math.h"
 #include "core/channel/radio/doppler_echo.h"
+#include "core/planner/evaluation/even_fades.h"
 #include "core/planner/probability/recursion.h"
 #include "core/planner/probability/thinned_odds.h"
 
@@ -53,11 +54,15 @@ EchoExcess::EchoExcess(std::span<const WeightedPhone> phones)
 
 std::span<const double> EchoExcess::by_count(const UsedSlots& slots, std::uint8_t mode) {
   constexpr double kAlikeSpans = 0.05;
+  if (!has_fading() || slots.size() < 2) return {};
   const std::optional<Fading> slowed = slowed_for_echoes(fading_, slots.ms);
-  if (!slowed) return {};
   const double span = std::floor(portable_log(slots.ms.back() - slots.ms.front()) / kAlikeSpans);
-  const auto [found, is_new] = known_.try_emplace({mode, slots.size(), slowed->doppler_hz, span});
-  if (is_new) found->second = work_out(slots, mode, *slowed);
+  const auto [found, is_new] =
+      known_.try_emplace({mode, slots.size(), slowed ? slowed->doppler_hz : 0, span});
+  if (is_new) {
+    found->second = of_even_fades(slots, mode);
+    if (slowed) add_echoes(slots, mode, *slowed, found->second);
+  }
   return found->second;
 }
 
@@ -74,8 +79,31 @@ double EchoExcess::of(const UsedSlots& slots, std::span<const PlacedLayer> layer
   return std::min(sum, 1.0);
 }
 
-std::vector<double> EchoExcess::work_out(const UsedSlots& slots, std::uint8_t mode,
-                                         const Fading& slowed) const {
+std::vector<double> EchoExcess::of_even_fades(const UsedSlots& slots, std::uint8_t mode) const {
+  const std::vector<double> thresholds_db = worst_.loss->radio.value_or(RadioLink()).thresholds_db;
+  const double threshold_db = thresholds_db[std::min<std::size_t>(mode, thresholds_db.size() - 1)];
+  const EvenFades fades(slots.ms);
+  std::vector<double> by_spare;
+  for (const auto& [sinr_db, weight] : levels_) {
+    const std::vector<double> its = fades.excess(fading_, sinr_db - threshold_db);
+    by_spare.resize(std::max(by_spare.size(), its.size()));
+    for (std::size_t spare = 0; spare < its.size(); ++spare) by_spare[spare] += weight * its[spare];
+  }
+  // The phone's other losses use up spare packets.
+  PhoneChannel others(worst_, mode);
+  others.radio.reset();
+  const std::vector<double> left = exact_counts(others, slots, true);
+  std::vector<double> excess(slots.size());
+  for (std::size_t count = 1; count < left.size(); ++count) {
+    for (std::size_t spare = 0; left[count] > 0 && spare < std::min(count, by_spare.size());
+         ++spare)
+      excess[count - 1 - spare] += left[count] * by_spare[spare];
+  }
+  return excess;
+}
+
+void EchoExcess::add_echoes(const UsedSlots& slots, std::uint8_t mode, const Fading& slowed,
+                            std::span<double> excess) const {
   PhoneChannel channel(worst_, mode);
   RadioLink link = worst_.loss->radio.value_or(RadioLink());
   const auto counts_under = [&](const Fading& fading) {
@@ -83,7 +111,6 @@ std::vector<double> EchoExcess::work_out(const UsedSlots& slots, std::uint8_t mo
     channel.radio.emplace(link, 1, mode);
     return exact_counts(channel, slots, true);
   };
-  std::vector<double> excess(slots.size());
   for (const auto& [sinr_db, weight] : levels_) {
     link.seats = std::make_shared<const SeatMap>(SeatMap{.sinr_db = {sinr_db}});
     const std::vector<double> own = counts_under(fading_);
@@ -95,7 +122,6 @@ std::vector<double> EchoExcess::work_out(const UsedSlots& slots, std::uint8_t mo
       excess[heard] += weight * std::max(more, 0.0);
     }
   }
-  return excess;
 }
 
 }  // namespace layercast::inline planner

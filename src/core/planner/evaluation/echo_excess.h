@@ -1,6 +1,6 @@
 // How much oftener layers fail under true fading than their seat's chain says: as much as they
-// do under the slower chain of channel/radio/doppler_echo.h. That differs from layer to layer, so
-// no phone or path can follow it, and it is added to what they find.
+// do under the slower chain of channel/radio/doppler_echo.h, and by even_fades.h. That differs from
+// layer to layer, so no phone or path can follow it, and it is added to what they find.
 #pragma once
 
 #include <cstdint>
@@ -28,8 +28,9 @@ class EchoExcess {
   double of(const UsedSlots& slots, std::span<const PlacedLayer> layers);
 
  private:
-  std::vector<double> work_out(const UsedSlots& slots, std::uint8_t mode,
-                               const Fading& slowed) const;
+  std::vector<double> of_even_fades(const UsedSlots& slots, std::uint8_t mode) const;
+  void add_echoes(const UsedSlots& slots, std::uint8_t mode, const Fading& slowed,
+                  std::span<double> excess) const;
 
   PhoneModel worst_;
   Fading fading_;
