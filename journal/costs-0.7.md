@@ -31,3 +31,26 @@ Three alternating runs of each commit, on 32 cores that ran nothing else.
 | CPU to plan `three-cameras.toml` | 19.7, 20.0, 20.3 s | 26.6, 27.2, 28.0 s |
 | The crowd of `run kestrel-arena.toml --fit`, in thousands | 400, 400, 400 | 400, 380, 410 |
 | That run of 6 segments, which was always `kept` | 11.3, 11.5, 11.4 s | 11.6, 11.3, 11.7 s |
+
+## The planner's last fixes
+
+da52f6c8 against the fixes up to V112 and V230. These are single runs on one core of a busy machine, so a tenth either way means nothing.
+
+| Example | Smallest budget, before and after | CPU seconds to plan, before | After |
+|---|---|---|---|
+| `full-match.toml` | 1,159 | 7.5 | 7.9 |
+| `three-cameras.toml` | 1,370 | 14.3 | 17.3 |
+| `half-time.toml` | 965 | 1.0 | 1.0 |
+| `lte-stadium.toml` | 253 | 1.2 | 1.5 |
+| `kestrel-arena.toml` | 965 | 1.4 | 1.5 |
+| `tight-cell.toml` | 716 | 0.8 | 0.9 |
+| `long-fades.toml` | 1,098 | 0.4 | 0.4 |
+| `measured-venue/venue.toml` | 336 | 1.0 | 1.0 |
+
+| Work | Slots, before and after | µs for a phone's segment, before | After |
+|---|---|---|---|
+| Kestrel Arena | 970 | 21.4 | 20.3 |
+| Tight cell | 720 | 24.2 | 20.8 |
+| Measured venue | 338 | 4.4 | 3.9 |
+| A capped ladder | 1,125 | 19.9 | 18.0 |
+| Football | 1,946 | 17.4 | 18.2 |

@@ -7,10 +7,6 @@ each first. Where a fix left something over, the end of its file says what.
 
 - [KA9](bugs/KA9-whole-match-failed-isolation.md): In a whole match, hosts that nothing struck missed outcomes
 
-## A false figure, or a plan that is too large
-
-- Left over from [N36](bugs/N36-risk-of-fades-beside-peaks.md), [B71](bugs/B71-faded-sample-of-many-sizes.md)
-
 ## Hangs and lost air time
 
 - Left over from [P6](bugs/P6-time-lost.md),
