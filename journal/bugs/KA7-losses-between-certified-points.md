@@ -6,7 +6,8 @@ Found by: a model's reading of the journal and the manual of c1d3c1c7.
 ## How it showed
 
 In the certifier alone. A layer has 20 even slots and then 20 odd ones, 2,000 apart. It fails most where the chain slips about once in the
-block, which lay between the highest loss and the first point of the grid. No plan of the planner's own is known to have shown it.
+block, which lay between the highest loss and the first point of the grid. By exact arithmetic it fails 9.5% there, and the grid gave 0.24%.
+No plan of the planner's own is known to have shown it.
 
 ## Cause
 

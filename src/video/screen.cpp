@@ -112,8 +112,13 @@ class ScreenRecorder {
     const Path whole = output / ("whole" + file.extension().string());
     make_directory(output);
     write_file(list, list_);
-    run_ffmpeg(file, {"-f", "concat", "-safe", "0", "-i", ffmpeg_url(list), "-c", "copy",
-                      ffmpeg_url(whole)});
+    try {
+      run_ffmpeg(file, {"-f", "concat", "-safe", "0", "-i", ffmpeg_url(list), "-c", "copy",
+                        ffmpeg_url(whole)});
+    } catch (const BadInput& refusal) {
+      throw BadInput(fmt::format(
+          "{}\n--out needs a kind of file that holds H.264, such as seat.mp4", refusal.what()));
+    }
     if (std::distance(std::filesystem::directory_iterator(output), {}) > 1) {
       throw BadInput(file.string() +
                      " would be several files; --out needs a name such as seat.mp4");

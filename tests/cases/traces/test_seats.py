@@ -141,3 +141,13 @@ def test_a_remark_a_block_or_a_setting_refuses_no_seats():
         name = "SINR dB" if CONTROL else heading
         check(heading, [f"Seat,{name}", *rows], name, seats, may_refuse=False)
     sum_up()
+
+
+@case("V243")
+def test_other_quantities_of_a_long_table_are_no_seats():
+    seats = [3, 20, 21, 22, 23]
+    own = [f"A{seat},SINR,{db}" for seat, db in enumerate(seats)]
+    others = [f"A{seat},CQI,15" for seat in range(len(seats))]
+    check("the SINR alone", ["seat,metric,value", *own], "value", seats, may_refuse=False)
+    check("with the CQI", ["seat,metric,value", *sorted(own + others)], "value", seats)
+    sum_up()

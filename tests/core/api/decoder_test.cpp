@@ -164,7 +164,7 @@ TEST(PacketDecoder, AReplayKeepsItsOwnNumbersAndCostsTheLiveSegmentNothing) {
   const SmallBroadcast broadcast(small_plan(), kLive + 1);
   auto datagrams = broadcast.datagrams;
   for (std::size_t turn = 0; turn < datagrams.size(); turn += 7) {
-    std::ranges::rotate(datagrams, datagrams.begin() + 7);
+    std::rotate(datagrams.begin(), datagrams.begin() + 7, datagrams.end());
     PacketDecoder decoder(broadcast.encoder.announcement());
     std::vector<DecodedLayer> layers = receive_all(decoder, datagrams);
     std::erase_if(layers, [](const DecodedLayer& layer) { return layer.segment < kLive; });

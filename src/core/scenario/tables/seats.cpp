@@ -57,6 +57,23 @@ void refuse_other_units(const Table& table, std::size_t column) {
                " is said not to be in plain dB. Convert it, and give its unit as dB");
 }
 
+// In a long table, another column says what each row measures.
+void refuse_other_quantities(const Table& table, std::size_t column) {
+  constexpr auto kSinr = R"(^(\w{1,4}[-_ ])?(si?nr|cinr)([-_ (]+db\)?)?$)";
+  if (mentions(table.label(column), "si?nr|cinr")) return;
+  table.check_limit(table.unread.size(), kMaxTableColumns, "column");
+  for (const std::size_t other : table.unread) {
+    const auto is_sinr = [&](const Table::Row& row) {
+      const std::string name = lower_case(table.cell(row, other));
+      return name.find("nr") != name.npos && mentions(name, kSinr);
+    };
+    const auto rest = std::ranges::find_if_not(table.rows, is_sinr);
+    if (rest == table.rows.end() || std::ranges::none_of(table.rows, is_sinr)) continue;
+    table.refuse(table.describe(other) + " names another quantity; keep only the rows of the SINR",
+                 rest - table.rows.begin());
+  }
+}
+
 bool has_no_headings(const Table& table) {
   return std::ranges::all_of(table.headings, &std::string::empty);
 }
@@ -98,6 +115,7 @@ SeatMap read_seats_table(const TableFile& file, const std::optional<std::string>
   const std::size_t column = table.read(name ? *name : table.name_of(table.unread.front()));
   refuse_cut_number(table, {&column, 1});
   refuse_other_units(table, column);
+  refuse_other_quantities(table, column);
   refuse_doubtful_first_seat(table, column);
   if (const auto row = summary_of_readings(table, column))
     table.refuse(

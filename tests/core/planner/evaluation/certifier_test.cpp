@@ -193,7 +193,7 @@ TEST(Certifier, ProvesAnyPlanForOnATraceWhereSizesVary) {
 TEST(Certifier, BoundsEveryLossOfARangeThatAlternates) {
   constexpr std::uint32_t kPackets = 40;
   for (const std::uint32_t gap : {2, 50, 2000}) {
-    OneLayer block({8, kPackets * gap}, {SlotBursts{{0.45, 0.5}, 1}});
+    OneLayer block({8, kPackets * gap}, {SlotBursts{{0, 0.5}, 1}});
     std::vector<std::uint32_t> own;
     while (own.size() < kPackets) own.push_back(own.size() * gap + own.size() * 2 / kPackets);
     block.slots = block.slots.only(own);
