@@ -78,8 +78,10 @@ struct History {
       return std::min(known_until, gap.begin) <= first && first < gap.end &&
              !lineage.contains(entry.first);
     };
+    // A copy takes the place of the predecessor's own files, so it comes after whoever found those.
     const auto marks_gap = [&](const Incarnation& one) {
       return one.previous && one.previous->id == predecessor && one.mark->of != record.id &&
+             (record.previous->is_from_a_copy || !one.previous->is_from_a_copy) &&
              !has_batch_in(one.mark->of, {0, kIncarnationRecord});
     };
     return std::ranges::none_of(batches, ran_in_gap) &&

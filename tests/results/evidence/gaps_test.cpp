@@ -151,6 +151,18 @@ TEST_F(GapsTest, AMarkVoidsTheGapUnlessItsOwnProcessEndsIt) {
   EXPECT_EQ(gaps().unreported, RangeSet({3, 15}));
 }
 
+// V180.
+TEST_F(GapsTest, AMarkFromARestoredDiskSaysNothingAgainstASuccessorOnTheOriginal) {
+  const Incarnation::Previous by_a_copy{.id = 1, .next_segment = 3, .is_from_a_copy = true};
+  ran(1, {0, 3});
+  ran(2, {15, 20}, {{1, 3}});
+  const Incarnation mark{.id = 9, .previous = by_a_copy, .mark = {{.of = 5}}};
+  records.push_back(std::get<Incarnation>(unseal(seal(mark))));
+  EXPECT_EQ(gaps().down, RangeSet({3, 15}));
+  records[1].previous = by_a_copy;
+  EXPECT_EQ(gaps().unreported, RangeSet({3, 15}));
+}
+
 TEST_F(GapsTest, AFeedThatHadFailedTakesTheBlocksUpToTheDeathOutOfTheGap) {
   ran(1, {0, 5});
   ran(2, {15, 20}, {{1, 5}});
