@@ -3,7 +3,14 @@
 import time
 
 from cases.harness.case import CONTROL, conclude, need, wait_for
-from cases.harness.cluster import COLLECTORS, FOUR_PHONES, STORES, TOWERS, small_cluster
+from cases.harness.cluster import (
+    COLLECTORS,
+    FORTY_PHONES,
+    FOUR_PHONES,
+    STORES,
+    TOWERS,
+    small_cluster,
+)
 from cases.harness.commands import call, faults, rows, run_id
 from cases.marks import fault_case
 
@@ -195,3 +202,24 @@ def test_nor_does_it_if_the_restored_nodes_go_on_with_the_run():
 def test_nor_if_their_volumes_are_rolled_back():
     """With --control, they only restart."""
     restore_all_nodes_on_air(in_place=True)
+
+
+@fault_case("V181", cores=1)
+def test_a_directory_with_a_lost_host_keeps_its_rows_after_the_collectors_are_restored():
+    """As V21, but another host vanishes, and so owes reports for good."""
+    cluster = small_cluster(3, FORTY_PHONES).start().serving()
+    cluster.stop(*COLLECTORS)
+    cluster.back_up(*COLLECTORS)
+    run = cluster.start().run("match", "--segments=14", faults((2.5, "kill", "host-2", 2))).on_air()
+    run.at(9)
+    cluster.kill("host-3")
+    need(run.result()["unreported"] == 0, "the loss of host-3 was not settled")
+    before = set(rows("match"))
+    cluster.stop(*COLLECTORS)
+    cluster.restore(*COLLECTORS)
+    cluster.start(*COLLECTORS)
+    noticed = wait_for(lambda: all("have lost reports" in cluster.log(one) for one in TOWERS), 60)
+    need(noticed, "the towers did not notice the loss")
+    fetched = cluster.fetch("match", "--wait=2")
+    changed = {row for row in before if row.absent == "down"} - set(rows("match"))
+    conclude(not changed, f"the run is {fetched.verdict}, and {len(changed)} rows changed")

@@ -97,10 +97,13 @@ std::optional<ReadBack> read_back(const RunDirectory& run) {
   return read_reports(run);
 }
 
-bool is_whole_already(const RunDirectory& run) {
+// A host that others prove lost may still owe, but had given the collectors no more.
+bool lacks_nothing(const RunDirectory& run) {
   const ReadBack found = read_reports(run);
+  const ReportStore reports(run.outcomes_file(), ReportStore::Access::kReadOnly);
   return found.reaches_the_end && found.has_a_towers_last_word &&
-         std::ranges::includes(run.written_off(), found.hosts_owing);
+         (std::ranges::includes(run.written_off(), found.hosts_owing) ||
+          only_lost_hosts_owe(reports, run.settings()));
 }
 
 // See kEveryHost.
@@ -383,10 +386,10 @@ Copy fetch(RunDirectory& run, const ClusterDirectory& cluster, const Wait& wait,
                          std::max(wait.limit, kLinkTimeout))) {
     return {};
   }
-  const bool is_whole = is_sound && is_whole_already(run);
+  const bool has_all = is_sound && lacks_nothing(run);
   Collection collection(loop, network, cluster, run);
   // What they have lost since, this directory has.
-  if (is_whole) collection.leave_out(says_that_collectors_forgot);
+  if (has_all) collection.leave_out(says_that_collectors_forgot);
   collection.if_cut_short(wait.if_cut_short);
   return collection.finish(BootClock::now(), wait.limit, stop, progress);
 }
