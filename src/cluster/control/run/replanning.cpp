@@ -20,15 +20,15 @@ void plan_again(RunDirectory& run, const Progress& progress) {
   constexpr std::string_view kTask = "Planning segments again";
   const RunSettings& settings = run.settings();
   const std::uint32_t segments = settings.scenario.segments;
-  const std::optional<RangeSet> held = run.verified_plans();
-  if (!held || held->count() == segments || !run.has_sound_outcomes()) return;
+  std::optional<RangeSet> held = run.verified_plans();
+  if ((held && held->count() == segments) || !run.has_sound_outcomes()) return;
 
   const ReportStore reports(run.outcomes_file(), ReportStore::Access::kReadOnly);
   Proposer proposer(TowerOptions{});
   std::vector<Plan> plans;
   for (std::uint32_t segment = 0; segment < segments; ++segment) {
     progress(kTask, segment, segments);
-    if (held->contains(segment)) continue;
+    if (held && held->contains(segment)) continue;
     const std::set<PlanDigest> heard = plans_heard(reports, settings.id, segment);
     if (heard.empty()) continue;
     try {
@@ -37,9 +37,15 @@ void plan_again(RunDirectory& run, const Progress& progress) {
     } catch (const Error&) {
       break;  // The verdict names the plans that are lacking.
     }
+    // A damaged file stays as it is, and says so, unless plans can be made again.
+    if (!held && !plans.empty()) {
+      run.refuse_if_gone();
+      run.salvage_plans();
+      held = run.verified_plans().value_or(RangeSet());
+    }
     if (plans.size() == kPlansPerCommit) run.add_plans(std::exchange(plans, {}));
   }
-  run.add_plans(plans);
+  if (held) run.add_plans(plans);
   progress(kTask, segments, segments);
 }
 
