@@ -1,6 +1,6 @@
 # KA18: With UDP blocked and no BBR, a small loss starves the feed
 
-Status: open
+Status: fixed
 Found by: a model's reading of the journal and the manual of c1d3c1c7.
 
 ## How it showed
@@ -15,12 +15,14 @@ But the feed does starve where the kernel refuses BBR to the nodes. With the tow
 
 ## Fix
 
-None yet. Several connections for each link were not tried.
+A parent that is refused BBR, and whose datagrams do not get through, asks its child for 16 more connections. Bundles take turns on those.
+
+A first version asked only once the link had lost a packet of the feed. The request then waited behind the run's first second of bundles, and 4 runs of 4 still lost outcomes.
 
 ## Cost
 
-None.
+16 more connections for each such link, spare parents included. They lift the limit about sixteenfold, so a far faster feed or a far worse path still needs BBR or UDP.
 
 ## Test
 
-Case KA18, which is expected to fail. Its control has BBR, and passes.
+Case KA18.

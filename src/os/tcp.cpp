@@ -59,6 +59,17 @@ void retransmit_eagerly_in(pid_t child) {
   }
 }
 
+bool may_tune_children() {
+  const Descriptor self(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
+  return Descriptor(static_cast<int>(syscall(SYS_pidfd_getfd, self.get(), self.get(), 0))).get() >=
+         0;
+}
+
+bool use_bbr(int socket) {
+  constexpr std::string_view kBbr = "bbr";
+  return setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kBbr.data(), kBbr.size()) == 0;
+}
+
 bool has_retransmitted(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;

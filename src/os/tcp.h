@@ -15,6 +15,11 @@ void retransmit_eagerly(int socket);
 
 // The same for every socket that a child of this process has now.
 void retransmit_eagerly_in(pid_t child);
+// That takes `pidfd_getfd`, which a container may forbid.
+bool may_tune_children();
+
+// Asks for congestion control that does not back off on every loss. Returns whether it has that.
+bool use_bbr(int socket);
 
 // Its SYN counts too.
 bool has_retransmitted(int socket);

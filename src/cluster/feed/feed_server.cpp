@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "cluster/feed/stripes.h"
 #include "cluster/feed/timing.h"
 #include "cluster/feed/uplink/tree.h"
 #include "core/base/error.h"
@@ -25,6 +26,7 @@ struct FeedServer::Child {
   std::uint64_t answered = 0;
   Instant last_heartbeat;
   std::set<SlotNumber> sent_as_datagrams;
+  Stripes stripes;
   Range unsaved;  // Empty while its batches reach a collector.
   std::uint64_t unsaved_id = 0;
 
@@ -32,7 +34,7 @@ struct FeedServer::Child {
   void send(SlotNumber first_slot, ShardedMessage& bundle) {
     if (!sent_as_datagrams.contains(first_slot) && link->link().send_datagrams(bundle)) {
       sent_as_datagrams.insert(first_slot);
-    } else {
+    } else if (!stripes.send(bundle.message())) {
       link->link().send(bundle.message());
     }
   }
@@ -54,7 +56,10 @@ FeedServer::FeedServer(const NodeContext& context, KnownRun& run, Unsaved unsave
       streams_(context.metrics.gauge("feed_streams", "Children that read from this node")),
       progress_(context.loop, context.data_directory),
       service_(context.network.serve(
-          kFeedService, [this](std::unique_ptr<Link> link) { accept(std::move(link)); })) {}
+          kFeedService, [this](std::unique_ptr<Link> link) { accept(std::move(link)); })),
+      stripe_service_(context.network.serve(
+          kStripeService, [this](std::unique_ptr<Link> link) { accept_stripe(std::move(link)); })) {
+}
 
 FeedServer::~FeedServer() = default;
 
@@ -89,6 +94,15 @@ void FeedServer::accept(std::unique_ptr<Link> link) {
                      FeedLink::Handlers{.received = received});
   assign_seats();
   send_heartbeat(child, BootClock::now());
+}
+
+void FeedServer::accept_stripe(std::unique_ptr<Link> link) {
+  const Node* node = context_.layout.find(link->peer());
+  if (node == nullptr || node->role != RoleKind::kHost) {
+    return refused_feed_links(context_.metrics).Increment();
+  }
+  const auto child = children_.find(node->index);
+  if (child != children_.end()) child->second->stripes.accept(std::move(link));
 }
 
 // A link outlasts the lead, so a child that has fallen silent gets a seat only if one is left.
@@ -209,7 +223,8 @@ void FeedServer::set_supply(Supply supply, bool detour) {
 }
 
 void FeedServer::send_heartbeat(Child& child, Instant now) {
-  Heartbeat heartbeat{.answered = child.answered};
+  Heartbeat heartbeat{.answered = child.answered,
+                      .wants_stripes = child.link->link().is_slowed_by_loss()};
   if (child.index) heartbeat.progress = progress_.of(run_.id(), *child.index);
   if (child.seated) {
     heartbeat.supply = supply_;

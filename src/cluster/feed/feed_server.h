@@ -53,6 +53,7 @@ class FeedServer {
 
   void accept(std::unique_ptr<Link> link);
   void assign_seats();
+  void accept_stripe(std::unique_ptr<Link> link);
   void handle(Child& child, const FeedMessage& message);
   void note_progress(Child& child, HostProgress told);
   void end_unsaved(Child& child);
@@ -75,6 +76,7 @@ class FeedServer {
   RangeSet former_children_;
   ChildProgress progress_;
   Subscription service_;
+  Subscription stripe_service_;
 };
 
 }  // namespace layercast::inline feed

@@ -9,6 +9,7 @@
 #include "cluster/feed/guide_links.h"
 #include "cluster/feed/protocol/feed_link.h"
 #include "cluster/feed/protocol/known_run.h"
+#include "cluster/feed/stripes.h"
 #include "cluster/feed/time_links.h"
 #include "cluster/feed/uplink/awake_clock.h"
 #include "cluster/feed/uplink/uplink.h"
@@ -116,6 +117,7 @@ class HostFeed::Relay {
     if (!moves) return;
     const std::uint32_t host = context_.self.index;
     parents_.clear();
+    stripes_.clear();
     uplink_ = Uplink(places_.swapped(host), places_.places_for(host), awake());
     moved_at_ = awake();
   }
@@ -169,12 +171,19 @@ class HostFeed::Relay {
         std::ranges::any_of(wanted, &NodeId::is_tower)) {
       guides_.reset();
     }
-    std::erase_if(parents_,
-                  [&](const auto& entry) { return std::ranges::count(wanted, entry.first) == 0; });
+    const auto is_unwanted = [&](const auto& entry) {
+      return std::ranges::count(wanted, entry.first) == 0;
+    };
+    std::erase_if(parents_, is_unwanted);
+    std::erase_if(stripes_, is_unwanted);
     for (const NodeId id : wanted) {
       if (!parents_.contains(id)) dial(id);
     }
     for (const NodeId id : uplink_.stale_links(awake())) parents_.at(id).link().renew();
+  }
+
+  const Node& node_of(NodeId id) const {
+    return *context_.layout.find(name_of(places_.swapped(id)));
   }
 
   void dial(NodeId id) {
@@ -185,10 +194,10 @@ class HostFeed::Relay {
             [this, id] {
               uplink_.closed(id);
               told_.erase(id);
+              stripes_.erase(id);
               steer();
             }};
-    const Node& node = *context_.layout.find(name_of(places_.swapped(id)));
-    std::unique_ptr<Link> link = context_.network.dial(node, kFeedService, {});
+    std::unique_ptr<Link> link = context_.network.dial(node_of(id), kFeedService, {});
     link->allow_datagrams();
     parents_.try_emplace(id, run_, context_.metrics, std::move(link), FeedLink::Peer::kParent,
                          std::move(handlers));
@@ -236,6 +245,10 @@ class HostFeed::Relay {
       std::uint32_t& remembered = remembered_progress_[message.run];
       remembered = std::max(remembered, heartbeat->progress);
       if (places_ == run_.places()) moved_at_.reset();
+      if (heartbeat->wants_stripes) {
+        stripes_[from].dial(context_.network, node_of(from),
+                            std::bind_front(&FeedLink::receive, &parents_.at(from)));
+      }
       uplink_.heard(from, std::move(*heartbeat), awake());
       steer();
     } else if (auto* bundle = std::get_if<Bundle>(&message.body)) {
@@ -275,6 +288,7 @@ class HostFeed::Relay {
   std::optional<Instant> moved_at_;
   Uplink uplink_;
   std::map<NodeId, FeedLink> parents_;
+  std::map<NodeId, Stripes> stripes_;
   std::optional<GuideLinks> guides_;
   Heard heard_;
   SlotNumber furthest_when_heard_ = 0;

@@ -36,15 +36,12 @@ constexpr std::int64_t kHandshakeTicks = 4 * kSilentTicks;
 // a loss.
 constexpr int kEagerTicks = 3;
 
-// A link works without either setting, so failures are ignored.
-void tune(tcp::socket& socket) {
+// A link works without either setting. Returns whether it may meet losses, and was refused BBR.
+bool tune(tcp::socket& socket) {
   std::error_code ignored;
   socket.set_option(tcp::no_delay(true), ignored);
-  if (socket.remote_endpoint(ignored).address().is_loopback()) return;
-  // Congestion control that backs off on every loss cannot carry the feed over a lossy network.
-  constexpr std::string_view kCongestionControl = "bbr";
-  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
-             kCongestionControl.size());
+  return !socket.remote_endpoint(ignored).address().is_loopback() &&
+         !use_bbr(socket.native_handle());
 }
 
 }  // namespace
@@ -98,7 +95,7 @@ void Connection::call(tcp::socket socket) {
 
 void Connection::shake_hands(asio::ssl::stream_base::handshake_type side) {
   connected_at_ = BootClock::now();
-  tune(stream_.next_layer());
+  lacks_bbr_ = tune(stream_.next_layer());
   ticks_to_live_ = kHandshakeTicks;
   eager_ticks_ = kEagerTicks;
   stream_.async_handshake(side, then([this] {
@@ -156,6 +153,12 @@ void Connection::keep_alive() { queue(kKeepAlive, {}); }
 void Connection::retransmit_eagerly() {
   eager_ticks_ = 0;
   os::retransmit_eagerly(stream_.next_layer().native_handle());
+}
+
+bool Connection::is_slowed_by_loss() const {
+  // Datagrams take a moment to be tried.
+  return lacks_bbr_ && datagrams_ && !datagrams_->is_usable() &&
+         BootClock::now() > *connected_at_ + kConnectionTick;
 }
 
 bool Connection::send_datagrams(ShardedMessage& message) {

@@ -61,6 +61,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void keep_alive();
   void keep_alive_sparingly() { idle_ticks_ = 3; }
   void retransmit_eagerly();
+  bool is_slowed_by_loss() const;
 
   // See Link. The connection must be secured.
   bool send_datagrams(ShardedMessage& message);
@@ -97,6 +98,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Instant heard_at_;
   std::optional<Instant> connected_at_;
   bool accepted_ = false;
+  bool lacks_bbr_ = false;
   bool secured_ = false;
   bool greeted_ = false;  // Keep-alives begin only after the owner's first frame.
   bool closed_ = false;

@@ -27,6 +27,7 @@ class DatagramChannel : public std::enable_shared_from_this<DatagramChannel> {
 
   // False if the message must go another way.
   bool send(ShardedMessage& message);
+  bool is_usable() const { return session_.is_usable(); }
   void tick();
   // Hands on, within this call, all that has arrived.
   void catch_up();

@@ -42,6 +42,7 @@ class DatagramSession {
   std::optional<std::string_view> unpack(ByteSpan datagram);
 
   // Call it at the same steady pace on both ends.
+  bool is_usable() const { return gauge_.is_usable(); }
   void tick();
 
   // One is due at the start, after each tick, and when the other end is first heard.

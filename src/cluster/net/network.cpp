@@ -123,6 +123,7 @@ class ConnectedLink : public Link, protected Connection::Observer {
   void retransmit_eagerly() final {
     if (open_) connection_->retransmit_eagerly();
   }
+  bool is_slowed_by_loss() const final { return open_ && connection_->is_slowed_by_loss(); }
   void drop() final {
     if (connection_) connection_->close();
   }

@@ -65,6 +65,8 @@ class Link {
 
   // For a link whose latency matters on a lossy network: see os/tcp.h. It lasts until that closes.
   virtual void retransmit_eagerly() {}
+  // Its datagrams do not get through, and this end's kernel refuses it BBR.
+  virtual bool is_slowed_by_loss() const { return false; }
 
   // Never waits. A closed link drops the message. Messages sent in one turn of the loop share
   // their system calls.

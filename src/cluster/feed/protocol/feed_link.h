@@ -55,6 +55,8 @@ class FeedLink {
   bool shares_run() const { return conversation_.their_run == run_.id(); }
 
   void send(FeedMessage::Body body);
+  // As if the link had brought it.
+  void receive(std::string_view bytes);
   Link& link() const { return *link_; }
 
  private:
@@ -72,7 +74,6 @@ class FeedLink {
     QuestionLog their_questions;
   };
 
-  void receive(std::string_view bytes);
   void dispatch(FeedMessage message, std::string_view bytes);
   std::uint64_t serial_on_offer(Instant now) const;
   // The peer knows the time of this node's timed run.

@@ -89,6 +89,7 @@ struct Writer {
     body.set_answered(heartbeat.answered);
     body.set_detour(heartbeat.detour);
     body.set_progress(heartbeat.progress);
+    body.set_wants_stripes(heartbeat.wants_stripes);
   }
   void operator()(const HostProgress& progress) const {
     out.mutable_progress()->set_next_segment(progress.next_segment);
@@ -136,8 +137,12 @@ TimeAnswer read(const wire::FeedTimeAnswer& body) {
 
 Heartbeat read(const wire::FeedHeartbeat& body) {
   require(body.supply() <= static_cast<std::uint32_t>(Supply::kDirect), "has an unknown supply");
-  return {static_cast<Supply>(body.supply()), read(body.held()), body.answered(), body.detour(),
-          body.progress()};
+  return {static_cast<Supply>(body.supply()),
+          read(body.held()),
+          body.answered(),
+          body.detour(),
+          body.progress(),
+          body.wants_stripes()};
 }
 
 Bundle take(wire::FeedBundle& body) {

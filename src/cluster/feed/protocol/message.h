@@ -92,6 +92,7 @@ struct Heartbeat {
   bool detour = false;
   // The last HostProgress of this child in the run, from whichever process. 0 for none.
   std::uint32_t progress = 0;
+  bool wants_stripes = false;  // See stripes.h.
 };
 
 // A disk that hangs and then loses power forgets how far its host got, so the parents remember.
