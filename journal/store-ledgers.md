@@ -180,8 +180,8 @@ under `unsettled/` until the run is deleted.
 - A commit takes several round trips between the members, so keep them close together. A tower waits at most 1 s for
   etcd's answer, or four of its round trips to the members if that is longer.
 - Plans 3 s ahead stay on air with 18% of packets lost. That takes Linux 6.15 or later on members and towers, where the store's
-  connections retransmit after 10 ms. A member must also be allowed `pidfd_getfd` on its etcd, which containers may forbid.
-  Without it, segments can go off air, which is a [known issue](../docs/known-issues.md).
+  connections retransmit after 10 ms.
+  On an older kernel, segments can go off air, which is a [known issue](../docs/known-issues.md).
   Otherwise such loss can hold commits up for several seconds, so keep `plan_ahead` at 10 s or more.
 - A run's plans may take 2 GB when compressed, and `run` refuses more. etcd's own quota is off.
 - etcd maps 10 GiB of address space. Under a `ulimit -v` below 12 GiB it maps 2 GiB less than that limit, or 256 MiB, and commits nothing

@@ -1,6 +1,6 @@
 # O62: Without `pidfd_getfd`, 18% of loss still takes segments off air with a short `plan_ahead`
 
-Status: open
+Status: fixed
 Found by: an independent tester of the operator's tools, who is a model.
 
 ## How it showed
@@ -16,15 +16,24 @@ That of B103: etcd's sockets keep the kernel's timer of 200 ms. So they should o
 
 ## Fix
 
-None was tried, for lack of time. What is left to try is to carry etcd's traffic over sockets that the member opens itself, which needs no `pidfd_getfd`. That would not
-give an older kernel the short timer.
+Where the call is forbidden, each member carries the traffic of etcd's peers over sockets that it opens itself. It takes the peer port, and etcd dials through it as through an HTTP proxy. TLS still runs from etcd to etcd.
+
+| | Runs with segments off air |
+|---|---|
+| Before | 4 of 4 |
+| With the towers' requests on the members' own sockets, as since [KA32](KA32-tower-deletes-plans.md) | 5 of 5 |
+| With a first version of the proxies too | 0 of 5 |
 
 Planning further ahead than `plan_ahead`, and committing to the ledgers alone, were [weighed and found unsound](../plans-without-etcd.md).
 
 ## Cost
 
-A `plan_ahead` of 6 s avoided it, and so did the default.
+Two more copies of each message between members, and two ports on each member's loopback. None where the call is allowed.
 
 ## Test
 
-`tests/cases`, case O62, which is expected to fail. It depends on chance.
+`tests/cases`, case O62.
+
+## What is left
+
+[V211](V211-lossy-store-on-an-older-kernel.md).

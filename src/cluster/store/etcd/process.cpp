@@ -8,6 +8,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "cluster/layout/address.h"
 #include "cluster/layout/authority.h"
 #include "cluster/store/etcd/access.h"
 #include "cluster/store/etcd/gateway.h"
@@ -66,8 +67,19 @@ const std::string& version_of(const Path& program) {
   return version;
 }
 
+std::unique_ptr<PeerProxy> proxy_if_needed(const NodeContext& context, const EtcdFlags& flags) {
+  const bool has_peers = flags.contains("initial-cluster-token");
+  if (!has_peers || is_loopback(context.self.latest().address) || may_tune_children())
+    return nullptr;
+  try {
+    return std::make_unique<PeerProxy>(context);
+  } catch (const std::system_error&) {
+    return nullptr;  // etcd will say what is wrong with the port.
+  }
+}
+
 Launch prepare(const NodeContext& context, EtcdFlags flags, const MemoryFile& clients,
-               const MemoryFile& peers, const MemoryFile& certificate) {
+               const MemoryFile& peers, const MemoryFile& certificate, const PeerProxy* proxy) {
   const Path program = find_program("etcd");
   const Path output = context.data_directory / kOutput;
   std::error_code ignored;
@@ -84,6 +96,13 @@ Launch prepare(const NodeContext& context, EtcdFlags flags, const MemoryFile& cl
                 .log = output,
                 .environment = std::vector<std::string>{"GOMAXPROCS=1", "GOGC=25"},
                 .shared = {clients.descriptor(), peers.descriptor(), certificate.descriptor()}};
+  if (proxy != nullptr) {
+    flags["listen-peer-urls"] = etcd_url(PeerProxy::kAddress, proxy->port_of_etcd());
+    launch.environment->push_back("HTTPS_PROXY=http://" +
+                                  with_port(PeerProxy::kAddress, proxy->port_for_etcd()));
+    // Its gateway dials its own client port.
+    launch.environment->push_back("NO_PROXY=" + listen_address(context.self.latest()));
+  }
   for (const auto& [name, value] : flags) {
     launch.arguments.push_back(fmt::format("--{}={}", name, value));
   }
@@ -161,7 +180,8 @@ EtcdProcess::EtcdProcess(const NodeContext& context, EtcdFlags flags,
       clients_(authority_for_clients(context.layout, context.keys)),
       peers_(authority_for_peers(context.layout, context.keys) + members_themselves),
       certificate_(certificate_for_peers(context)),
-      child_(prepare(context, std::move(flags), clients_, peers_, certificate_)) {}
+      proxy_(proxy_if_needed(context, flags)),
+      child_(prepare(context, std::move(flags), clients_, peers_, certificate_, proxy_.get())) {}
 
 EtcdFlags member_flags(const NodeContext& context, const std::string& token, bool bootstrap) {
   ensure(!exists(EtcdProcess::files_in(context.data_directory)));

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "cluster/node/role.h"
+#include "cluster/store/etcd/peer_proxy.h"
 #include "os/memory_file.h"
 #include "os/process.h"
 #include "os/tcp.h"
@@ -55,7 +56,8 @@ class EtcdProcess {
   // Whom each of its ports trusts.
   MemoryFile clients_;
   MemoryFile peers_;
-  MemoryFile certificate_;  // For its peer port.
+  MemoryFile certificate_;            // For its peer port.
+  std::unique_ptr<PeerProxy> proxy_;  // Only where tune_sockets() is forbidden.
   Child child_;
   bool frozen_ = false;
 };
