@@ -148,6 +148,10 @@ Database::Database(Path file, const Schema& schema, Access access) : file_(std::
 }
 
 void Database::open(const Schema& schema, Access access) {
+  if (file_.empty()) {
+    connection_.emplace(":memory:", SQLite::OPEN_READWRITE).exec(schema.tables);
+    return;
+  }
   const bool writable = access == Access::kReadWrite;
   if (access == Access::kReadAlone) {
     sync_database(file_);

@@ -36,7 +36,7 @@ class Database {
   using Access = DatabaseAccess;
 
   // Throws BadInput for a newer format, DamagedFile if the file is at fault, and MachineFailure
-  // if the machine is.
+  // if the machine is. With an empty path, it lies in memory.
   Database(Path file, const Schema& schema, Access access);
   Database(Path file, const Schema& schema, bool writable)
       : Database(std::move(file), schema, writable ? Access::kReadWrite : Access::kReadOnly) {}

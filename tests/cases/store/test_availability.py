@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -118,6 +119,21 @@ def test_a_lossy_network_keeps_the_run_on_air_in_a_container():
         forbid(PIDFD_GETFD, errno.EPERM)
     cluster = LabCluster(1).start()
     settings = "--segments=160", "--set=segment_ms=250", "--set=plan_ahead=12"
+    run = cluster.air("run", *settings, scenario=FOUR_PHONES)
+    Conditions(loss=0.18).impose(TMP, "")
+    verdict = run.result()
+    conclude(not verdict["causes"].get("off_air"), f"{verdict['verdict']}: {verdict['causes']}")
+
+
+@fault_case("V211", cores=1)
+def test_a_lossy_network_keeps_the_run_on_air_before_linux_6_15():
+    """B103, on a kernel that lacks the short timer. With --control, it has it."""
+    SETSOCKOPT, TCP_RTO_MIN_US = 54, 45
+
+    if not CONTROL:
+        forbid(SETSOCKOPT, errno.ENOPROTOOPT, TCP_RTO_MIN_US)
+    cluster = LabCluster(1).start()
+    settings = "--segments=80", "--set=segment_ms=250", "--set=plan_ahead=12"
     run = cluster.air("run", *settings, scenario=FOUR_PHONES)
     Conditions(loss=0.18).impose(TMP, "")
     verdict = run.result()
@@ -434,3 +450,34 @@ def test_a_member_comes_up_once_its_disk_has_room():
 
     enter_namespaces()
     conclude(*trial(small_cluster(1, TWO_GROUPS)))
+
+
+@fault_case("V185", cores=1)
+def test_the_store_is_rebuilt_although_a_member_starts_on_a_full_disk():
+    """That member has the only copy of a run's plans. First it has no room at all, and then enough
+    for its ledger but not for etcd.
+    """
+    enter_namespaces()
+    cluster = small_cluster(1, FOUR_PHONES)
+    volume = cluster.data("store-3")
+    volume.mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "disk", volume], check=True)
+    try:
+        cluster.start().serving().run("match", "--segments=2").result()
+        need(wait_for(lambda: len(cluster.ledger("store-3")) == 2, 60), "it lacks a plan")
+        for left in 0, 2 << 20:
+            cluster.stop()
+            cluster.wipe(*STORES[:2])
+            (volume / "ballast").unlink(missing_ok=True)
+            size = str(shutil.disk_usage(volume).free - left)
+            subprocess.run(["fallocate", "-l", size, volume / "ballast"], check=True)
+            cluster.start(*STORES)
+            if not wait_for(lambda: cluster.members_serving() == 2, 60):
+                conclude(False, f"with {left} bytes left, the store is down")
+            plans = [run["plans"] for run in cluster.runs().values()]
+            if plans != [2]:
+                conclude(False, f"with {left} bytes left, the store has {plans} plans")
+        (volume / "ballast").unlink()
+        conclude(cluster.serves(60), f"with room again, {cluster.members_serving()} members serve")
+    finally:
+        subprocess.run(["umount", "--lazy", volume])

@@ -72,15 +72,28 @@ Ledger::Ledger(const Path& file) {
   if (generation() == 0 && exists(set_aside_place(file))) salvage(set_aside_place(file));
 }
 
-void Ledger::open(const Path& file) {
+Ledger Ledger::copy_in_memory(const Path& file) {
+  Ledger original;
+  Ledger copy;
+  copy.database_ = std::make_unique<Database>(Path(), kSchema, /*writable=*/true);
+  original.open(file, DatabaseAccess::kReadAlone, [&](const Records& page) { copy.write(page); });
+  const std::uint64_t generation = original.generation();
+  if (generation == 0) throw MachineFailure(file.string() + " may not be filled yet");
+  copy.database_->write([&] { copy.write_generation(generation); });
+  return copy;
+}
+
+void Ledger::open(const Path& file, DatabaseAccess access,
+                  const std::function<void(const Records&)>& show) {
   check_log_for_tears(file);
-  database_ = std::make_unique<Database>(file, kSchema, true);
+  database_ = std::make_unique<Database>(file, kSchema, access);
   database_->check_structure();
   generation();
   PageSize size;
   for (KeyRange rest{"", "\xff"};;) {
     const Records page = read(rest, size.records());
     if (page.empty()) return;
+    if (show) show(page);
     size.learn(page);
     rest.begin = key_after(page.rbegin()->first);
   }

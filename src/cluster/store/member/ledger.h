@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -20,6 +21,9 @@ class Ledger {
   // BadInput for a newer format with other tables. Over our own tables its number counts as
   // damaged, since the data directory's label keeps a newer release's files out.
   explicit Ledger(const Path& file);
+  // It needs no room on the disk, and nothing that is written to it lasts. Throws unless the file
+  // is sound and has a generation.
+  static Ledger copy_in_memory(const Path& file);
 
   // The last generation that it has equalled, or 0.
   std::uint64_t generation();
@@ -47,7 +51,11 @@ class Ledger {
   void scrub();
 
  private:
-  void open(const Path& file);
+  Ledger() = default;
+
+  // Reads every page.
+  void open(const Path& file, DatabaseAccess access = DatabaseAccess::kReadWrite,
+            const std::function<void(const Records&)>& show = {});
   void salvage(const Path& damaged);
   // Of the values that a salvage found under one key, keeps the one that was not overruled. Returns
   // whether no value is left that may have been.

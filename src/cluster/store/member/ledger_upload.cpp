@@ -25,8 +25,9 @@ Records marks_for_older_plans(Ledger& ledger) {
 
 }  // namespace
 
-LedgerUpload::LedgerUpload(EtcdGateway& etcd, Ledger& ledger, const std::vector<KeyRange>& unfilled)
-    : etcd_(etcd), ledger_(ledger), unfilled_(unfilled) {
+LedgerUpload::LedgerUpload(EtcdGateway& etcd, Ledger& ledger, std::uint32_t owner,
+                           const std::vector<KeyRange>& unfilled)
+    : etcd_(etcd), ledger_(ledger), owner_(owner), unfilled_(unfilled) {
   if (unfilled.empty()) marks_ = marks_for_older_plans(ledger);
   const std::vector<KeyRange> ranges =
       unfilled.empty() ? without(client_keys(), unfilled_ranges(marks_)) : unfilled;
@@ -104,7 +105,7 @@ bool LedgerUpload::claim_next(Transaction write) {
        ledger_.read(only(dispute.substr(dispute_keys().begin.size())), 1)) {
     const std::uint64_t digest = digest_of(value);
     Claims claims = parse_claims(earlier);
-    claims[etcd_.member().index] = {ledger_.generation_of(key, value), digest};
+    claims[owner_] = {ledger_.generation_of(key, value), digest};
     write.puts[dispute] = serialize(claims);
     const std::string copy = unsettled_key(key, value);
     write.puts[copy] = value;

@@ -29,7 +29,8 @@ inline constexpr std::size_t kNewestPlans = 1000;
 class LedgerUpload {
  public:
   // It fills in `unfilled`, which the marks of an open generation stand for, or else opens one.
-  LedgerUpload(EtcdGateway& etcd, Ledger& ledger, const std::vector<KeyRange>& unfilled);
+  LedgerUpload(EtcdGateway& etcd, Ledger& ledger, std::uint32_t owner,
+               const std::vector<KeyRange>& unfilled);
 
   // Takes one short step of the turn, which must be this member's.
   void advance(const ClusterConfig& config, std::size_t turn);
@@ -41,6 +42,7 @@ class LedgerUpload {
 
   EtcdGateway& etcd_;
   Ledger& ledger_;
+  const std::uint32_t owner_;  // The ledger's member.
   std::vector<KeyRange> unfilled_;
   Records marks_;  // For what this ledger leaves out.
   std::deque<KeyRange> rest_;

@@ -32,6 +32,9 @@ constexpr Duration kBootstrapStagger = 50ms;
 // each time, so that a slow machine gets there in the end.
 constexpr Duration kFirstTolerance = 10s;
 
+// How long a member lends its ledger with no headway, before it tries its own disk again.
+constexpr Duration kLendersPatience = 5s;
+
 constexpr Duration kPauseAfterFailedStart = 500ms;
 constexpr int kFailedStartsToReport = 3;
 
@@ -72,7 +75,7 @@ class Member : public Role {
     etcd_.reset();
     set_serving(false);
     unwell_for_ = {};
-    stranded_ = false;
+    stranded_ = lends_ = false;
     failed_rescues_ = 0;
     due_ = BootClock::now() + (failed_starts_ > 0 ? kPauseAfterFailedStart : Duration{});
     me_ = {.incarnation = random_id()};
@@ -81,26 +84,31 @@ class Member : public Role {
     peers_.announce(me_);
   }
 
-  // With rescued records in memory, a failing disk is tried again instead of ending the process.
+  // With a ledger, or rescued records in memory, a failing disk is tried again instead of ending
+  // the process.
   void open_ledger() {
     struct Result {
       std::uint64_t generation = 0;
       std::string disk_failure;
     };
     const auto result = std::make_shared<Result>();
-    const auto open = [this, result] {
+    const auto open = [this, result, is_awaited = both_others_are(Phase::kWaiting)] {
       try {
         result->generation = renew_replica();
       } catch (const MachineFailure& failure) {
-        if (unwritten_.empty()) throw;
+        if (unwritten_.empty() && !exists(ledger_file_)) throw;
         result->disk_failure = failure.what();
+        if (is_awaited) result->generation = copy_ledger();
       }
     };
     worker_->submit(open, [this, result] {
       if (!result->disk_failure.empty()) {
         note_obstacle(result->disk_failure);
-        reopening_ = context_.loop.after(kPauseAfterFailedStart, [this] { open_ledger(); });
-        return;
+        lends_ = result->generation > 0;
+        if (!lends_) {
+          reopening_ = context_.loop.after(kPauseAfterFailedStart, [this] { open_ledger(); });
+          return;
+        }
       }
       busy_ = false;
       me_.phase = Phase::kWaiting;
@@ -115,12 +123,30 @@ class Member : public Role {
     if (replica_) unwritten_.merge(replica_->take_unwritten());
     replica_.reset();
     remove_all(EtcdProcess::files_in(context_.data_directory));
-    replica_.emplace(context_.layout, context_.self, context_.keys,
-                     context_.data_directory / "ledger.db");
+    replica_.emplace(context_.layout, context_.self, context_.keys, Ledger(ledger_file_));
     replica_->ledger().write(unwritten_);
     unwritten_.clear();
     import_old_records(context_, replica_->ledger());
     return replica_->ledger().latest_generation();
+  }
+
+  // The same for a ledger that can only be read. Returns 0 if not even that.
+  std::uint64_t copy_ledger() {
+    replica_.reset();
+    if (has_old_records(context_.data_directory)) return 0;
+    try {
+      replica_.emplace(context_.layout, context_.self, context_.keys,
+                       Ledger::copy_in_memory(ledger_file_));
+    } catch (const Error& failure) {
+      spdlog::debug("{}", failure.what());
+      return 0;
+    }
+    replica_->ledger().write(unwritten_);
+    return replica_->ledger().latest_generation();
+  }
+
+  bool both_others_are(Phase phase) const {
+    return are_both_others(phase, peers_.members(), context_.self.index);
   }
 
   void note_obstacle(const std::string& failure) {
@@ -168,6 +194,7 @@ class Member : public Role {
 
   void sync(const Digests& records, const LedgerService::Reply& reply) {
     if (records.empty()) return reply(status().trouble.empty());  // See LedgerWatch.
+    if (lends_) return reply(false);
     if (me_.phase < Phase::kFilling && me_.phase != Phase::kBootstrapping) return reply(false);
     submit([this, records] { return replica_->sync(records) ? Headway::kSome : Headway::kNone; },
            [reply](Headway headway) { reply(headway != Headway::kNone); });
@@ -176,7 +203,7 @@ class Member : public Role {
   void tick() {
     if (etcd_) etcd_->set_frozen(context_.network.is_cut());
     // Counted in ticks, so that a pause of this process is not held against etcd.
-    const bool unwell = etcd_ && !serving_ && hears_all(peers_.members());
+    const bool unwell = lends_ || (etcd_ && !serving_ && hears_all(peers_.members()));
     unwell_for_ = unwell ? unwell_for_ + kTick : Duration{};
     step();
   }
@@ -193,6 +220,8 @@ class Member : public Role {
     if (busy_ || context_.network.is_cut() || BootClock::now() < due_) return;
     if (me_.phase == Phase::kWaiting) {
       seek_generation();
+    } else if (lends_) {
+      lend();
     } else if (stranded_) {
       rescue();
     } else {
@@ -214,6 +243,10 @@ class Member : public Role {
   }
 
   std::optional<std::string> reason_to_start_over() {
+    if (lends_ && (unwell_for_ > kLendersPatience ||
+                   (has_generation(me_) && is_stranded(peers_.members(), context_.self.index)))) {
+      return "the others have not taken its ledger";
+    }
     if (!etcd_) return std::nullopt;
     if (std::optional<std::string> ending = etcd_->ending()) {
       const bool failed_start = me_.phase != Phase::kVoting;
@@ -234,7 +267,7 @@ class Member : public Role {
     if (const auto agreed = config_to_bootstrap(members, context_.self.index)) {
       bootstrap(*agreed);
     } else if (const auto running = config_to_join(members, context_.self.index)) {
-      join(*running);
+      lends_ ? start_over("the others do without its ledger") : join(*running);
     }
   }
 
@@ -249,6 +282,10 @@ class Member : public Role {
     bootstraps_.Increment();
     me_.phase = Phase::kBootstrapping;
     me_.config = config;
+    // Every other time, since all three may be failing.
+    lends_ = lends_ || (failed_starts_ >= kFailedStartsToReport && !lent_last_time_);
+    lent_last_time_ = lends_;
+    if (lends_) return;
     ask(
         [this] {
           std::this_thread::sleep_for(kBootstrapStagger * context_.self.index);
@@ -270,6 +307,16 @@ class Member : public Role {
           me_.phase = Phase::kLearning;
           me_.config = config;
           start_etcd();
+        });
+  }
+
+  void lend() {
+    ask([this, config = *me_.config] { return replica_->lend(config); },
+        [this](Headway headway) {
+          if (headway != Headway::kNone) unwell_for_ = {};
+          if (headway != Headway::kServing) return;
+          due_ = BootClock::now() + kTick;
+          if (both_others_are(Phase::kVoting)) start_over("the others have taken its ledger");
         });
   }
 
@@ -328,6 +375,7 @@ class Member : public Role {
   }
 
   const NodeContext context_;
+  const Path ledger_file_ = context_.data_directory / "ledger.db";
   Counter& bootstraps_ = context_.metrics.counter("store_foundings_total",
                                                   "Generations that this member bootstrapped");
   Counter& joins_ =
@@ -344,6 +392,8 @@ class Member : public Role {
   Duration tolerance_ = kFirstTolerance;
   int failed_starts_ = 0;
   bool stranded_ = false;
+  bool lends_ = false;
+  bool lent_last_time_ = false;
   int failed_rescues_ = 0;
   std::string obstacle_;
 

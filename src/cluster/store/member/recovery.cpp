@@ -12,6 +12,12 @@ bool hears_all(const Members& members) {
   return std::ranges::all_of(members, [](const auto& member) { return member.has_value(); });
 }
 
+bool are_both_others(Phase phase, const Members& members, std::uint32_t self) {
+  return std::ranges::all_of(members, [&](const auto& member) {
+    return &member == &members[self] || (member && member->phase == phase);
+  });
+}
+
 bool stands_aside(const Members& members, std::uint32_t self) {
   const NameHolder me = holder_of(*members[self]);
   std::uint64_t first_heard = 0;

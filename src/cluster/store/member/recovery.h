@@ -16,6 +16,9 @@
 // Each signed while it waited, and after the other two had begun to, so at one moment no etcd ran:
 // every older generation is over, and all that was confirmed in it is in the ledgers.
 //
+// A member that cannot run etcd, as on a full disk, signs all the same and *lends* its ledger: it
+// fills the generation through another's etcd, confirms nothing, and starts over once they vote.
+//
 // A member confirms only records of an open generation, and its ledger knows the generation of
 // each. So a confirmed value is in every later one. dispute.h rules where two ledgers differ.
 //
@@ -82,6 +85,7 @@ NameHolder holder_of(const MemberState& member);
 using Members = std::array<std::optional<MemberState>, kStores>;
 
 bool hears_all(const Members& members);
+bool are_both_others(Phase phase, const Members& members, std::uint32_t self);
 
 // Whether a member leaves its name to another process. It does if the others hear one of a later
 // generation than its own. Where neither has any, the first member that hears one of them decides.

@@ -24,8 +24,8 @@ void await_listing(EtcdGateway& other, const Node& node, std::span<const Node> m
 
 }  // namespace
 
-Replica::Replica(const Layout& layout, const Node& self, const Keys& keys, const Path& ledger_file)
-    : members_(layout.with_role(RoleKind::kStore)), own_(self, keys), ledger_(ledger_file) {
+Replica::Replica(const Layout& layout, const Node& self, const Keys& keys, Ledger ledger)
+    : members_(layout.with_role(RoleKind::kStore)), own_(self, keys), ledger_(std::move(ledger)) {
   own_.set_patience(kPatience);
   for (const Node& other : members_) {
     if (other != self) others_.emplace_back(other, keys).set_patience(kPatience);
@@ -49,7 +49,8 @@ Headway Replica::advance(const MemberState& me) {
   }
   // One that joins takes over the turns of its last incarnation, which may be repeated.
   if (!filled_) {
-    if (const Headway headway = bootstrap(*me.config); headway != Headway::kServing) return headway;
+    if (const Headway headway = bootstrap(*me.config, own_, sync_); headway != Headway::kServing)
+      return headway;
   } else if (!is_voting()) {
     serves_while_filling_ = false;
     return Headway::kNone;
@@ -63,13 +64,18 @@ Headway Replica::advance(const MemberState& me) {
   return Headway::kServing;
 }
 
-Headway Replica::bootstrap(const ClusterConfig& config) {
+Headway Replica::lend(const ClusterConfig& config) {
+  if (!lent_sync_) lent_sync_.emplace(others_.front(), ledger_);
+  return bootstrap(config, others_.front(), *lent_sync_);
+}
+
+Headway Replica::bootstrap(const ClusterConfig& config, EtcdGateway& etcd, LedgerSync& sync) {
   const EtcdGateway::Answer state =
-      own_.transact({.reads = {turn_keys(), only(kOpenKey), unfilled_keys()}});
+      etcd.transact({.reads = {turn_keys(), only(kOpenKey), unfilled_keys()}});
   if (state.records.contains(kOpenKey)) {
     if (!std::exchange(admitted_, true)) upload_.reset();
-    sync_.set_unfilled(unfilled_ranges(state.records));
-    if (sync_.unfilled().empty()) return Headway::kServing;
+    sync.set_unfilled(unfilled_ranges(state.records));
+    if (sync.unfilled().empty()) return Headway::kServing;
     serves_while_filling_ = true;
   }
   const std::size_t turn = state.counts.front();
@@ -78,9 +84,9 @@ Headway Replica::bootstrap(const ClusterConfig& config) {
                                                                      : Headway::kNone;
   }
   if (deletions_shared_in_ == std::pair(turn, admitted_)) {
-    if (!upload_) upload_.emplace(own_, ledger_, sync_.unfilled());
+    if (!upload_) upload_.emplace(etcd, ledger_, own_.member().index, sync.unfilled());
     upload_->advance(config, turn);
-  } else if (sync_.share_deletions()) {
+  } else if (sync.share_deletions()) {
     deletions_shared_in_ = {turn, admitted_};
   }
   return Headway::kSome;

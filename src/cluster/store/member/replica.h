@@ -19,7 +19,7 @@ enum class Headway { kNone, kSome, kServing };
 
 class Replica {
  public:
-  Replica(const Layout& layout, const Node& self, const Keys& keys, const Path& ledger_file);
+  Replica(const Layout& layout, const Node& self, const Keys& keys, Ledger ledger);
 
   Ledger& ledger() { return ledger_; }
 
@@ -29,6 +29,8 @@ class Replica {
   // Takes the next short step towards serving as a voter of an open generation, with a ledger that
   // equals it. For a member that votes, it checks that this still holds.
   Headway advance(const MemberState& me);
+  // In its place, for a member with no etcd: one step of filling the generation through another's.
+  Headway lend(const ClusterConfig& config);
 
   // Whether the ledger now holds these records. Never before the generation is open.
   bool sync(const Digests& records) { return admitted_ && sync_.sync(records); }
@@ -42,7 +44,7 @@ class Replica {
   Records take_unwritten() { return sync_.take_unwritten(); }
 
  private:
-  Headway bootstrap(const ClusterConfig& config);
+  Headway bootstrap(const ClusterConfig& config, EtcdGateway& etcd, LedgerSync& sync);
   bool seek_promotion();
   bool is_voting();
 
@@ -51,6 +53,7 @@ class Replica {
   std::vector<EtcdGateway> others_;
   Ledger ledger_;
   LedgerSync sync_{own_, ledger_};
+  std::optional<LedgerSync> lent_sync_;
   std::optional<LedgerUpload> upload_;
   // A turn of filling the generation, and whether that was open.
   std::optional<std::pair<std::size_t, bool>> deletions_shared_in_;

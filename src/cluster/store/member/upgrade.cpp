@@ -95,6 +95,10 @@ void import_etcd_files(const NodeContext& context, const Path& files, Ledger& le
 
 }  // namespace
 
+bool has_old_records(const Path& directory) {
+  return exists(directory / "saved-log") || exists(directory / "etcd" / "member");
+}
+
 void import_old_records(const NodeContext& context, Ledger& ledger) {
   const Path& directory = context.data_directory;
   // The saved log is the older of the two, so it goes first, and is gone before the other is read.

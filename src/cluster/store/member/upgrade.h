@@ -9,5 +9,7 @@ namespace layercast::inline store {
 // blocks, and may be repeated after a crash. Throws MachineFailure if they cannot be read, and
 // leaves them.
 void import_old_records(const NodeContext& context, Ledger& ledger);
+// Whether that has yet to be done for this data directory.
+bool has_old_records(const Path& directory);
 
 }  // namespace layercast::inline store
