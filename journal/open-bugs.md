@@ -9,8 +9,7 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Hangs and lost air time
 
-- Left over from [P6](bugs/P6-time-lost.md),
-  [S552](bugs/S552-status-gives-up-on-a-large-cluster.md)
+- Left over from [S552](bugs/S552-status-gives-up-on-a-large-cluster.md)
 
 ## Unsteady or missing tests
 

@@ -42,4 +42,4 @@ They would also cost:
 | A tower settles a tie under a new key | K7, while a tower holds the plan | That tower airs the plan already. |
 | **Wait, as today** | None | It costs air time. |
 
-We keep the wait, and the three bugs stay open. They cost no plan and no true verdict, and the one cure that covers them all gives up a promise that holds today.
+We keep the wait. O62 has since got a cure of its own, and the files of P9 and K7 each tell of an attempt that was built. They cost no plan and no true verdict, and the one cure that covers them all gives up a promise that holds today.

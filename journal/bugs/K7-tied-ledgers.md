@@ -34,6 +34,13 @@ another way, in a [salvage](B101-salvage-of-an-overruled-plan.md). These are the
 - Damage takes both a value and the `unsettled/` copy of the one that it replaced, and the salvage finds the old row.
 - Two generations got one number. That takes the loss of every disk that knew the first, and wall clocks behind its number.
 
+### An attempt
+
+[This patch](../ties-by-content.patch) settles a tie by what the values say. A value that is no plan of its own segment makes no claim. Of two that are, a tower takes the one that it would propose itself.
+
+Case K7 then passes, but only because it plants another segment's plan, which no fault can put there: ledgers seal each value with its key.
+In a true tie, which the unit test below plants, a tower got its own proposal with nothing to show that it was the confirmed one. So the patch was not kept.
+
 ## Cost
 
 None.

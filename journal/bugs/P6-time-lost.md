@@ -30,7 +30,6 @@ settings in memory.
 
 `tests/cases`, cases P6 and H15. The two `LoneTower` tests.
 
-## Still open, with no case
+## What is left
 
-- As of c1d3c1c7, by reading, and not reproduced: If every machine reboots with no operator, the run is off air for good.
-- Fix (not tried): No clock is left, so the verdict is true. A returning operator could set a new start for the rest.
+[V210](V210-every-machine-reboots.md).

@@ -27,7 +27,7 @@ A second model checked this, and found no gap. The proof needs R to lose all its
 rewound without a trace, D to be alive while it seems dead, and no bound on S's pause. The promises allow all four. It covers
 cures within the store, so the table also has two that use the towers.
 
-Each cure that was worked out gives one of the three up. None was built.
+Each cure that was worked out gives one of the three up.
 
 | Cure | What it gives up |
 |---|---|
@@ -62,6 +62,12 @@ Today's wait costs air time and never a plan. Any of these cures could cost a pl
 
 So `run` now says that the store needs all three, after it names those that are out of reach. Starting the missing node
 anywhere, even on an empty directory, ends the wait.
+
+### An attempt
+
+[This patch](../two-member-rebuild.patch) lets two members rebuild from their own ledgers once the third has been silent for 1 s. So it trusts R's disk.
+Case P9 then had 3 segments off air. But the test named below failed: the two committed a rival, and it replaced the confirmed plan when D returned.
+That is the proof's second history, so the patch was not kept.
 
 ## Cost
 
