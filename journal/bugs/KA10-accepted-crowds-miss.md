@@ -13,6 +13,7 @@ Of [twenty generated runs](../admission.md#twenty-runs-at-the-limit) at the larg
 - A core that is taken away for a margin costs the running cohort. The case shows that.
 - At the very limit, a first segment can take more than the fifth that is kept as slack. No cohort of that run took over 7 ms, and the deadline found phones unplayed.
   It recurred in 2 of 2 runs of abbf2dba, and in neither of two more with lanes, whose crowds were a tenth smaller. Why that segment is dearer was not found.
+  Eight more runs with `--fit` on two vCPUs missed nothing. A tester's loaded runs with faults missed a few outcomes in 3 of 9, on a busy machine.
 
 ## Fix
 
