@@ -7,10 +7,6 @@ each first. Where a fix left something over, the end of its file says what.
 
 - [KA9](bugs/KA9-whole-match-failed-isolation.md): In a whole match, hosts that nothing struck missed outcomes
 
-## Hangs and lost air time
-
-- Left over from [S552](bugs/S552-status-gives-up-on-a-large-cluster.md)
-
 ## Unsteady or missing tests
 
 - [KA25](bugs/KA25-stalls-fail-cases.md): A stall of the machine can fail tests

@@ -17,14 +17,10 @@ The wait goes on while nodes still answer for the first time, and ends after 2 s
 
 ## Cost
 
-The answer can now take longer than 5 s.
+The answer can now take longer than 5 s, as the manual says. No true answer can come sooner. `run` needs the operator's own link to each node, and until
+that opens, a sound node looks just like one that the operator cannot reach. Asking the collectors would say ready where `run` fails.
 
 ## Test
 
-None is automatic, since it would hang on the timing of its nodes. On those machines, with 900 nodes alive, the old command found 504 in 4 s.
+`Health.WaitsForAsLongAsFirstAnswersCome`. On those machines, with 900 nodes alive, the old command found 504 in 4 s.
 The new one found all 900 in 9 s. Each ran once.
-
-## Still open, with no case
-
-- As of c1d3c1c7, by reading, and not reproduced: `status` can take over 5 s, and the manual was changed to allow it.
-- Fix (not tried): Ask the collectors, who already hear every node.

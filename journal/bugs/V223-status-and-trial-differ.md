@@ -25,3 +25,4 @@ A forgiven node counts as ready, and members are counted once one of them is hin
 ## Test
 
 `SoundCluster.StatusAgreesWithTheTrialUnderAnyMixOfFaults`, over 20,000 mixes.
+Case V223 of `tests/cases` crosses faults, phases and commands on the real programs.
