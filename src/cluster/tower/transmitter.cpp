@@ -181,12 +181,15 @@ void Transmitter::settle(Range slots) {
   }
 }
 
-// Once the air has begun, a backlog is paced so that it does not flood the relays.
+// Once the air has begun, a backlog is paced so that it does not flood the relays. A tower from
+// which nobody reads catches up at once, so that it can stand in for the other.
 void Transmitter::send(Range slots, Instant now) {
   const FeedSchedule& schedule = run_.fixed()->schedule;
   const Duration length = schedule.send_time(slots.end) - schedule.send_time(slots.begin);
-  progress_.paced_until =
-      std::clamp(progress_.paced_until, now - kBeat, now) + length / kCatchUpSpeed;
+  if (server_.has_readers()) {
+    progress_.paced_until =
+        std::clamp(progress_.paced_until, now - kBeat, now) + length / kCatchUpSpeed;
+  }
   server_.publish(slots, std::move(progress_.waiting.at(slots.begin)));
   aired_.Increment(static_cast<double>(slots.size()));
   RangeSet& sent = progress_.sent;
