@@ -5,6 +5,8 @@
 #include <bit>
 #include <set>
 
+#include "results/format/lead.h"
+
 namespace layercast::inline results {
 namespace {
 
@@ -131,6 +133,7 @@ class Inquest {
         note_successor(record, own, silence);
       }
     }
+    if (has_vanished && format_ > kFormatOf06) add_unfinished_blocks(own, silence);
     if (silence.death == Death::kKilled && !after_its_end.empty() &&
         !stayed_away(host, after_its_end.ranges().back().end, silence, is_unheard)) {
       silence.explained = silence.explained.without(after_its_end);
@@ -204,6 +207,21 @@ class Inquest {
     silence.lost_from = std::max(next, silence.lost_from.value_or(0));
     const Duration last_link = turn_end(next) + kTurnToLastLink + settings_.head_start();
     explain({next, frames_in(last_link)}, end.id, own, silence);
+  }
+
+  // Blocks overlap by the spread. The host cannot have had those whose last slots left well after
+  // the first of the proof.
+  void add_unfinished_blocks(std::span<const Incarnation> own, Silence& silence) const {
+    const std::uint32_t proof = *silence.lost_from;
+    std::uint32_t first = proof;
+    while (first > silence.segments.begin &&
+           times_.block_end(first - 1) >= times_.frame_start(proof) + kLead) {
+      --first;
+    }
+    silence.lost_from = first;
+    for (const Incarnation& record : own) {
+      if (is_start(record)) explain({first, proof}, record.id, own, silence);
+    }
   }
 
   // If the host was seen just before the earliest time of this start, another process ran.

@@ -14,7 +14,8 @@
 //    - no node that reports fed it, and
 //    - no silent node can have held the block.
 // 2. From then on the host is gone wherever nobody has a link to it, if a host had the block
-//    and heard a collector that called the roll, or a gap would be `down`.
+//    and heard a collector that called the roll, or a gap would be `down`. So it is from earlier
+//    blocks that a long spread had left unfinished.
 // 3. The other segments are misses in doubt, once it is known that no report will come: a successor
 //    has begun, or the host was still gone at the end. In a run's last seconds there is no time for
 //    a proof, and a tower's last roll is enough for that.

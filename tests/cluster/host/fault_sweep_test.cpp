@@ -159,10 +159,18 @@ TEST_P(FaultSweep, AHostThatVanishesLeavesNoMoreInDoubtThanTheManualSays) {
     for (const auto& [place, outcome] : history.outcomes) {
       ASSERT_TRUE(place.first == 0 ? outcome && !is_sure_miss(outcome) : is_decoded(outcome))
           << describe(history, place);
+      // It may have been only cut off, and have played a block that had left by then.
+      ASSERT_TRUE(!is_absent(outcome) ||
+                  scenario.times().block_end(place.second) - ahead() > loss.from)
+          << describe(history, place);
       absences += is_absent(outcome) ? 1 : 0;
       if (!is_absent(outcome) && !is_decoded(outcome)) doubted += 1ms * scenario.segment_ms;
     }
-    EXPECT_LE(doubted, 4s + ahead() + 1ms * (scenario.deadline_ms + 2 * scenario.segment_ms))
+    const bool is_proved = is_absent(history.outcomes.at({0, scenario.segments - 1}));
+    const Duration spread = scenario.times().block_end(0) - scenario.start_of(1);
+    const Duration unfinished = is_proved ? std::max<Duration>(spread - kLead, 0s) : 0s;
+    EXPECT_LE(doubted + unfinished,
+              4s + ahead() + 1ms * (scenario.deadline_ms + 2 * scenario.segment_ms))
         << history.describe();
   }
   EXPECT_GT(absences, 0);
