@@ -13,14 +13,15 @@ A restarted tower paced its backlog at twice the air's speed, and so needed the 
 
 ## Fix
 
-The pace only protects the hosts that read from the tower. With none, it now catches up as fast as it encodes.
+The pace only protects the hosts that read from the tower. With none, it now goes over the slots that it had already sent as fast as it encodes.
+Leaving every backlog unpaced while nobody reads was built too. It would change how hosts recover from an outage of both towers, and was not kept.
 
 A longer patience at the host was not built. Those slots were truly late, and a full crowd would have missed.
 
 ## Cost
 
-None known. A tower that has a reader from its start is paced as before.
+None known. What it had not sent is paced as before, so it needs as long to catch up as it was down. On an empty disk, that is the lead and the head start.
 
 ## Test
 
-`tests/cases`, case V173.
+`Towers.OneThatRestartsWithNoReaderTakesNoTimeOverWhatItHadSent`.

@@ -101,7 +101,7 @@ void Transmitter::start_sending() {
   const SlotNumber next = progress_.next_slot = run_.oldest_useful(BootClock::now());
   if (!predecessor_) return;
   const IncarnationProgress& last = predecessor_->progress;
-  SlotNumber unsent = 0;
+  SlotNumber& unsent = progress_.sent_before_restart;
   if (last.incarnation.run == run_.id()) {
     unsent = last.slots_settled > 0 ? last.slots_settled
                                     : run_.fixed()->schedule.first_slot_of(last.next_segment);
@@ -181,12 +181,13 @@ void Transmitter::settle(Range slots) {
   }
 }
 
-// Once the air has begun, a backlog is paced so that it does not flood the relays. A tower from
-// which nobody reads catches up at once, so that it can stand in for the other.
+// Once the air has begun, a backlog is paced so that it does not flood the relays. While nobody
+// reads, a restarted tower takes no time over what it had sent, so that it can stand in for the
+// other.
 void Transmitter::send(Range slots, Instant now) {
   const FeedSchedule& schedule = run_.fixed()->schedule;
   const Duration length = schedule.send_time(slots.end) - schedule.send_time(slots.begin);
-  if (server_.has_readers()) {
+  if (server_.has_readers() || slots.begin >= progress_.sent_before_restart) {
     progress_.paced_until =
         std::clamp(progress_.paced_until, now - kBeat, now) + length / kCatchUpSpeed;
   }

@@ -66,6 +66,7 @@ class Transmitter {
   };
   struct Progress {
     bool started = false;
+    SlotNumber sent_before_restart = 0;
     SlotNumber next_slot = 0;
     RangeSet settled;  // The slots above it that have been sent or given up.
     std::uint32_t next_to_encode = 0;

@@ -433,6 +433,30 @@ TEST_F(Towers, OneThatRestartsCountsTheRestOfTheBlocksThatItHadBegunAsLate) {
   EXPECT_EQ(count("tower_slots_late_total"), slots_of(0, 2).size() - settled);
 }
 
+TEST_F(Towers, OneThatRestartsWithNoReaderTakesNoTimeOverWhatItHadSent) {
+  host.node.network.set_cut(true);
+  begin_run({"segments=100", "segment_ms=8000", "deadline_ms=1000", "spread_ms=0"});
+  start("tower-1");
+  wait_until_ready();
+  go_on_air();
+  const Path progress = nodes.at("tower-1")->node.context.data_directory / kProgressFile;
+  ASSERT_TRUE(wait([&] {
+    const std::optional<Predecessor> saved = read_progress(progress);
+    return BootClock::now() > run_start && saved && saved->progress.slots_settled >= kBudget;
+  }));
+  nodes.erase("tower-1");
+  start("tower-1");
+  ASSERT_TRUE(wait([&] { return count("tower_slots_aired_total") > 0; }));
+
+  TestClock::hold();
+  const auto limit = std::chrono::steady_clock::now() + kPatience;
+  wait([&] {
+    return status().airing.next_slot >= kBudget || std::chrono::steady_clock::now() > limit;
+  });
+  EXPECT_GE(status().airing.next_slot, kBudget);
+  TestClock::resume();
+}
+
 TEST_F(Towers, OneThatIsBehindSendsNewBlocksBeforeTheSlackOfOldOnes) {
   begin_run({"segments=400", "plan_ahead=120", "spread_ms=15000"});
   start("tower-1");
