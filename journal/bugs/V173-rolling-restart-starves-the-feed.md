@@ -20,7 +20,7 @@ A longer patience at the host was not built. Those slots were truly late, and a 
 
 ## Cost
 
-None known. What it had not sent is paced as before, so it needs as long to catch up as it was down. On an empty disk, that is the lead and the head start.
+None known. What it had not sent is paced as before, so it needs as long to catch up as it was down. On an empty disk, that is the lead and the head start: [V204](V204-empty-tower-catches-up-slowly.md).
 
 ## Test
 

@@ -1,6 +1,7 @@
 """The bugs that are open. Their tests are expected to fail."""
 
 OPEN = {
+    "V204",
     "KA15",
     "V200",
     "V14",
