@@ -9,7 +9,7 @@ namespace layercast::inline store {
 namespace {
 
 // Each tower has two clients, and each of those may have given up a request that still waits.
-constexpr std::size_t kMostLanes = 4 * kTowers;
+constexpr std::size_t kMostLanes = std::size_t{4} * kTowers;
 
 }  // namespace
 
