@@ -26,3 +26,4 @@ About 1.3 kB more in each change of a member's state.
 ## Test
 
 `PeerLinks.PassOnTheKeyOfAMemberThatIsNotHeard` and `PeerLinks.TakeNoKeyButThatOfOneOfTheClustersMembers`.
+Case T301 of `tests/cases` moves each role, restarts another node and kills a third.
