@@ -151,3 +151,14 @@ def test_a_fetch_knows_of_a_stop_in_the_last_segment():
     run.kill()
     said = cluster.fetch("match").said
     conclude("left the air before its end" in said, said)
+
+
+@fault_case("V224", cores=1)
+def test_run_does_not_take_its_own_pause_for_the_towers_silence():
+    cluster = small_cluster(1, FOUR_PHONES).start().serving()
+    run = cluster.run("match", "--segments=8").on_air()
+    run.process.send_signal(signal.SIGSTOP)
+    run.at(6)
+    run.process.send_signal(signal.SIGCONT)
+    run.wait()
+    conclude("Perhaps off air" not in run.said, run.said)

@@ -55,7 +55,7 @@ void EventLog::changed(const NodeState& before, const NodeState& after, Duration
     open_event(node, doubt.mapped());
 
   if (before.reachable && !after.reachable && !explained(node, now)) {
-    if (woke_at_ && now < *woke_at_ + kLinkTimeout) {
+    if (has_just_woken(now)) {
       doubted_[node] = now;
     } else {
       // A link that timed out lost its node when that fell silent. Any other did as it closed.
@@ -105,6 +105,10 @@ bool EventLog::awake(Duration now) {
     return lasts;
   };
   return std::erase_if(doubted_, confirm) > 0;
+}
+
+bool EventLog::has_just_woken(Duration now) const {
+  return woke_at_ && now < *woke_at_ + kLinkTimeout;
 }
 
 void EventLog::note_time(Duration now) {

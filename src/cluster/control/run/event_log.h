@@ -24,6 +24,8 @@ class EventLog {
   // To be called several times a second. A link that timed out while the operator itself stood
   // still says nothing of its node, unless it stays closed. Returns whether the log has changed.
   bool awake(Duration now);
+  // Its links may have yet to open again.
+  bool has_just_woken(Duration now) const;
 
   const RunLog& log() const { return log_; }
 

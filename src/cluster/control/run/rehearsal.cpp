@@ -188,14 +188,15 @@ class Rehearsal {
     refuse_if_replaced();
     writer_.emplace(loop_, run_, [this] { return StateWriter::State{monitor_.nodes(), log()}; });
     writer_->save_now();
+    events_.awake(run_time());
     options_.announce("On air.");
     AirWatch air(run_.settings());
-    events_.awake(run_time());
     const Subscription looks = loop_.every(kBeat, [&] {
       if (stopped_) collection.wait_at_most(kWaitWhenReplaced);
-      if (events_.awake(run_time()) && writer_) writer_->save_soon();
-      if (replaced_) return;
-      for (const std::string& news : air.look(monitor_.nodes(), run_time())) {
+      const Duration now = run_time();
+      if (events_.awake(now) && writer_) writer_->save_soon();
+      if (replaced_ || events_.has_just_woken(now)) return;
+      for (const std::string& news : air.look(monitor_.nodes(), now)) {
         options_.announce(news);
       }
     });
