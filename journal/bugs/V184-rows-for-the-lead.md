@@ -13,12 +13,12 @@ The fix of [T310](T310-rows-after-a-stop.md) kept every segment that a tower had
 
 ## Fix
 
-Segments past the recorded end count only if a tower has sent more than its lead beyond it.
+Segments past the recorded end count only if a tower sent them and a host sealed them. The first form caused [V271](V271-frozen-tower-ends-a-run.md).
 
 ## Cost
 
-If one tower goes on for less than that, those segments have no rows.
+A host that is cut off across the stop still has rows for what a tower had recorded as sent.
 
 ## Test
 
-`StoppedRun.DidNotAirWhatATowerSentAheadUnlessThatWentOn`.
+`StoppedRun.AiredPastItsMarkOnlyWhatWasBothSentAndSealed`.

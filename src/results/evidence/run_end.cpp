@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "results/format/lead.h"
-
 namespace layercast::inline results {
 
 RunEnd::RunEnd(const Scenario& scenario, const Holdings& holdings,
@@ -20,18 +18,24 @@ RunEnd::RunEnd(const Scenario& scenario, const Holdings& holdings,
   }
   if (!is_early_) return;
 
-  // A tower that has sent more than it would ahead of the air did not hear of the end, and went on.
-  const SegmentTimes times = scenario.times();
-  const std::uint64_t ahead = aired_ + (kLead - Duration(1)) / times.frame_length() + 1;
+  // The mark may rest on a frozen clock, or another tower may have gone on. So a segment has aired
+  // if a tower sent it and a host sealed it. Either alone can run past the end.
+  RangeSet sent;
+  RangeSet sealed;
   for (const auto& [writer, held] : holdings) {
-    if (writer.first < kFirstTowerWriter || ahead >= scenario.segments) continue;
-    const RangeSet later = held.shared_with(RangeSet({ahead, scenario.segments}));
-    if (!later.empty()) aired_ = std::max<std::uint32_t>(aired_, later.ranges().back().end);
+    (writer.first < kFirstTowerWriter ? sealed : sent).add(held);
   }
+  const std::uint32_t marked = aired_;
+  const RangeSet later =
+      sent.shared_with(sealed).shared_with(RangeSet({marked, scenario.segments}));
+  if (!later.empty()) aired_ = later.ranges().back().end;
+  is_early_ = !later.contains(scenario.segments - 1);
+  if (!is_early_) return;
 
-  // The end came within the frame of the last segment that aired.
+  // The end came no sooner than the frame before the marked one.
+  const SegmentTimes times = scenario.times();
   const std::uint64_t under_way = times.time_allowed() / times.frame_length() + 2;
-  unfinished_.add({aired_ - std::min<std::uint64_t>(aired_, under_way), scenario.segments});
+  unfinished_.add({marked - std::min<std::uint64_t>(marked, under_way), scenario.segments});
 }
 
 RangeSet RunEnd::due_from(std::uint32_t host) const {

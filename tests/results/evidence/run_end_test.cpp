@@ -17,21 +17,27 @@ class StoppedRun : public VerdictTest {
     run->store(std::vector{seal(stop)});
   }
 
-  RunEnd end_if_a_tower_sent(std::uint32_t segments) const {
-    return {settings.scenario,
-            {{{kFirstTowerWriter + 1, 1}, RangeSet({0, segments})}},
-            std::vector{stop, end_mark(settings.id, 0, 8)}};
+  RunEnd end_if_a_tower_sent(std::uint32_t segments, std::uint32_t sealed = 8) const {
+    return {
+        settings.scenario,
+        {{{kFirstTowerWriter + 1, 1}, RangeSet({0, segments})}, {{1, 1}, RangeSet({0, sealed})}},
+        std::vector{stop, end_mark(settings.id, 0, 8)}};
   }
 
   const RunSettings settings = two_hosts(8, 30);
   const Incarnation stop = end_mark(settings.id, kFirstTowerWriter, 10);
 };
 
-TEST_F(StoppedRun, DidNotAirWhatATowerSentAheadUnlessThatWentOn) {
-  EXPECT_FALSE(end_if_a_tower_sent(12).never_aired(9));
-  EXPECT_TRUE(end_if_a_tower_sent(12).never_aired(10));
-  EXPECT_FALSE(end_if_a_tower_sent(20).never_aired(19));
-  EXPECT_TRUE(end_if_a_tower_sent(20).never_aired(20));
+TEST_F(StoppedRun, AiredPastItsMarkOnlyWhatWasBothSentAndSealed) {
+  for (const std::uint32_t sent : {5, 10, 11, 12, 20, 30}) {
+    for (const std::uint32_t sealed : {5, 10, 11, 12, 20, 30}) {
+      const RunEnd end = end_if_a_tower_sent(sent, sealed);
+      const std::uint32_t aired = std::max(10U, std::min(sent, sealed));
+      EXPECT_FALSE(end.never_aired(aired - 1));
+      EXPECT_TRUE(end.never_aired(aired));
+      EXPECT_EQ(end.unfinished(), aired < 30 ? RangeSet({7, 30}) : RangeSet());
+    }
+  }
 }
 
 TEST_F(StoppedRun, IsOwedAllThatAiredUntilAHostSaysWhereItLeftOff) {
