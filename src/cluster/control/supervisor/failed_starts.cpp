@@ -121,6 +121,14 @@ std::vector<std::string> FailedStarts::environment_for_child() const {
 
 void FailedStarts::leave_word() const { writer()(); }
 
+void FailedStarts::move_word_to_disk() const {
+  const Path spare = spare_file_of(data_directory_);
+  const std::string word = word_in(spare);
+  if (word.empty()) return;
+  put_word(data_directory_ / kFile, word);
+  unlink(spare.c_str());
+}
+
 std::function<void()> FailedStarts::last_words() const {
   FailedStarts failed = *this;
   failed.note_failure(BootClock::now());

@@ -37,6 +37,8 @@ class FailedStarts {
   std::vector<std::string> environment_for_child() const;
   // It writes nothing into a directory that has no progress.
   void leave_word() const;
+  // Once the node has its directory. Word that stayed in memory would outlast a wipe of that.
+  void move_word_to_disk() const;
   // Leaves word that this try has failed too. The result is safe in a signal handler.
   std::function<void()> last_words() const;
 

@@ -123,6 +123,7 @@ void run_node(const NodeRequest& request, const FailedStarts& failed_starts) {
   pauses.reset();
   const std::unique_ptr<Role> role = start_role(context, request, start);
   const StatusService status(context, *role);
+  failed_starts.move_word_to_disk();
   spdlog::info("started");
   loop.run();
   role->leave();

@@ -109,5 +109,14 @@ TEST_F(FailedStartsTest, CountACrashOnlyBeforeTheNodeHasRun) {
   EXPECT_EQ(FailedStarts(data).length(), 0s);
 }
 
+TEST_F(FailedStartsTest, GoWithTheDiskOnceAStartHasHadIt) {
+  fail_for_a_second();
+  starts.leave_word();
+  FailedStarts(data).move_word_to_disk();
+  EXPECT_EQ(FailedStarts(data).length(), 1s);
+  remove(data / "failed-starts");
+  EXPECT_EQ(FailedStarts(data).length(), 0s);
+}
+
 }  // namespace
 }  // namespace layercast
