@@ -28,9 +28,4 @@ A run of over about 60 different sizes, on a trace under shared fades, gets the 
 
 `Audit/Motley/4` and `Audit/MotleyWithoutShedding/4`, which must end within the unit tests' time limit.
 
-## Many sizes
-
-Such a run now samples the sizes to which the proof gives most failures, as many as cost about a second together. The others keep the proof.
-The case B71 needs 118 slots for 133, and 4.9 s of CPU time for 3.6 s.
-
-[V233](V233-strict-promise-on-a-faded-trace.md) and [V234](V234-slow-fading-with-a-line-of-sight.md) are left over.
+[V233](V233-strict-promise-on-a-faded-trace.md), [V234](V234-slow-fading-with-a-line-of-sight.md) and [V235](V235-many-sizes-on-a-faded-trace.md) are left over.

@@ -26,7 +26,7 @@ def min_budget(base, channel, **keys):
     return layercast("plan", file)["min_budget"]
 
 
-@case("B71")
+@case("V235")
 def test_many_sizes_need_no_more_than_their_peak():
     draw = random.Random(1)
     trace = trace_of([draw.random() < 0.1 for _ in range(10000)])

@@ -222,16 +222,15 @@ FadedSweep::FadedSweep(const UsedSlots& slots, const PhoneModel& phone, const Tr
   }
 }
 
-std::size_t FadedSweep::affordable_sizes() const {
+bool FadedSweep::is_affordable() const {
   // In slots that are counted: about a second for one size, and a few for all of the run's.
   constexpr double kMostForOne = 1e8;
   constexpr double kMostForAll = 4e8;
-  if (stretch_ == 0) return 0;
+  if (stretch_ == 0) return false;
   const double at_start = (4.0 * slots_->size() + kLanes) / stretch_;
   const double at_edges = 1.0 * edges_.size() / (cells() + span_) * (slots_->size() + span_);
   const double work = batches_ * (pass() + cells() - seam()) * (at_start + at_edges + 1);
-  if (work <= std::min(kMostForOne, kMostForAll / phone_->sizes)) return phone_->sizes;
-  return static_cast<std::size_t>(kMostForOne / work);
+  return work <= std::min(kMostForOne, kMostForAll / phone_->sizes);
 }
 
 std::vector<FailingOffsets> FadedSweep::failing(std::span<const PlacedLayer> layers) const {

@@ -24,9 +24,8 @@ class FadedSweep {
   FadedSweep(const UsedSlots& slots, const PhoneModel& phone, const TraceLoop& loop, double limit,
              std::uint64_t key);
 
-  // Of the run's sizes: all, or else as many as cost no more together than one may. None for too
-  // small a limit, or too long a trace.
-  std::size_t affordable_sizes() const;
+  // Not for too small a limit, too long a trace, or a run of too many sizes.
+  bool is_affordable() const;
 
   // Of the layers that meet the loop. Rising, and each is only right on average.
   std::vector<FailingOffsets> failing(std::span<const PlacedLayer> layers) const;

@@ -5,7 +5,6 @@
 #include <cmath>
 #include <numeric>
 #include <optional>
-#include <tuple>
 #include <utility>
 
 #include "core/base/parallel.h"
@@ -189,42 +188,37 @@ class LoopProof {
         offsets_(offsets),
         limit_(limit),
         cells_(loop, cases.slots.frame_ms),
-        frames_(loop.period * loop.interval_ms / cases.slots.frame_ms),
-        proven_(cases.size()) {}
+        frames_(loop.period * loop.interval_ms / cases.slots.frame_ms) {}
 
   // A case that nowhere fails more often than `ample` is looked at no closer.
-  TraceProof find(double ample) {
+  TraceProof find(double ample) const {
     auto [found, neglected] = by_sweeps(limit_, ample);
     if (hangs_on(neglected, found.bound, limit_))
       found = lower_of(found, by_sweeps(kCloserLook * limit_, 0).first);
     // Where the mean counts, the certifier has a sample of that.
     if (!has_shared_fades(phone_) || found.is_of_mean || found.bound <= limit_ / 2) return found;
     const FadedSweep sample(cases_.slots, phone_, loop_, limit_, cases_.key);
-    const std::vector<bool> chosen = worth_sampling(sample);
-    if (chosen.empty()) return found;
-    auto [sampled, left_out] = swept(limit_, ample, &sample, chosen);
+    if (!sample.is_affordable()) return found;
+    Counted sampled = by_sample(sample);
     sampled.in_pass.bound = sample.bound_in_pass(sampled.in_pass.bound);
     if (sampled.walked) {
       const RangeSet segments = walked_segments();
       sampled.walked =
           sample.bound_in_run(*sampled.walked, segments.count(), segments.ranges().size());
     }
-    TraceProof closer = sampled.worse(cases_.start_weight);
-    closer.add({left_out});
-    return lower_of(found, closer);
+    return lower_of(found, sampled.worse(cases_.start_weight));
   }
 
   bool meets_whole_pass() const { return phone_.segments >= frames_; }
 
   // Adds each start's failure. Where that is sampled, it returns the sample, which has the margin.
-  std::optional<FadedSweep> add_by_start(double share, std::vector<double>& sums) {
+  std::optional<FadedSweep> add_by_start(double share, std::vector<double>& sums) const {
     sums.resize(cells_.size());
     auto [found, neglected] = swept(limit_, 0);
     std::optional<FadedSweep> sample;
     if (has_shared_fades(phone_) && found.in_pass.bound > limit_ / 2) {
       const FadedSweep faded(cases_.slots, phone_, loop_, limit_, cases_.key);
-      if (const std::vector<bool> chosen = worth_sampling(faded); !chosen.empty())
-        std::tie(found, neglected) = swept(limit_, 0, &sample.emplace(faded), chosen);
+      if (faded.is_affordable()) found = by_sample(sample.emplace(faded));
     }
     for (std::size_t start = 0; start < sums.size(); ++start)
       sums[start] += share * (found.by_start[start] + neglected);
@@ -245,47 +239,33 @@ class LoopProof {
     std::vector<double> by_start;
   };
 
-  // With the failure that the sweeps neglect. The `chosen` cases are sampled instead.
-  std::pair<Counted, double> swept(double limit, double ample, const FadedSweep* sample = nullptr,
-                                   const std::vector<bool>& chosen = {}) {
+  // With the failure that the sweeps neglect.
+  std::pair<Counted, double> swept(double limit, double ample) const {
     const std::size_t work =
         cases_.size() == 1 ? kWork : std::max(kRunWork / cases_.size(), kLeastWork);
     std::vector<double> neglected(cases_.size());
     const Counted found = over_cases([&](std::size_t index, std::span<const PlacedLayer> layers) {
-      if (sample != nullptr && chosen[index]) return sample->failing(layers);
       const TraceSweep sweep(cases_.slots, phone_, layers, loop_, limit);
       const bool is_ample = sweep.most() <= ample;
       neglected[index] = is_ample ? sweep.most() : sweep.neglected();
-      auto failing = is_ample ? std::vector<FailingOffsets>() : sweep.failing(work);
-      proven_[index] = cases_.weights[index] * mean_offset(loop_, failing);
-      return failing;
+      return is_ample ? std::vector<FailingOffsets>() : sweep.failing(work);
     });
     return {found,
             std::inner_product(neglected.begin(), neglected.end(), cases_.weights.begin(), 0.0)};
   }
 
   // Likewise, and the bound includes it.
-  std::pair<TraceProof, double> by_sweeps(double limit, double ample) {
+  std::pair<TraceProof, double> by_sweeps(double limit, double ample) const {
     const auto [counted, neglected] = swept(limit, ample);
     TraceProof found = counted.worse(cases_.start_weight);
     found.add({neglected});
     return {found, neglected};
   }
 
-  // The cases to which the proof gave most failures. Empty if the others alone pass the limit.
-  std::vector<bool> worth_sampling(const FadedSweep& sample) const {
-    const std::size_t affordable = sample.affordable_sizes();
-    std::vector<std::size_t> ranked(cases_.size());
-    std::iota(ranked.begin(), ranked.end(), 0);
-    std::ranges::stable_sort(ranked, std::greater(), [&](auto index) { return proven_[index]; });
-    std::vector<bool> chosen(ranked.size(), true);
-    double others = 0;
-    for (std::size_t rank = affordable; rank < ranked.size(); ++rank) {
-      chosen[ranked[rank]] = false;
-      others += proven_[ranked[rank]];
-    }
-    if (affordable == 0 || others > std::max(limit_, 0.0)) chosen.clear();
-    return chosen;
+  Counted by_sample(const FadedSweep& sample) const {
+    return over_cases([&](std::size_t /*index*/, std::span<const PlacedLayer> layers) {
+      return sample.failing(layers);
+    });
   }
 
   // Several cases are added up in cells.
@@ -369,8 +349,6 @@ class LoopProof {
   double limit_;
   LoopCells cells_;
   double frames_;  // In a pass.
-  // Each case's part of the mean failure, by the latest sweeps.
-  std::vector<double> proven_;
 };
 
 }  // namespace

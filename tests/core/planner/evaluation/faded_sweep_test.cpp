@@ -30,7 +30,7 @@ TEST(FadedSweep, LiesBetweenTheWorseLayerAndTheirSumAtEveryOffset) {
     const PhoneModel phone{&loss};
     const TraceLoop loop(*trace, 20);
     FadedSweep sweep(slots, phone, loop, 0.01, packets);
-    ASSERT_EQ(sweep.affordable_sizes(), 1U);
+    ASSERT_TRUE(sweep.is_affordable());
     const std::vector<FailingOffsets> failing = sweep.failing(layers);
     PhoneChannel fades(phone, 0);
     fades.trace = nullptr;
