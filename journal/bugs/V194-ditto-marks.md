@@ -17,7 +17,7 @@ A quote that is a cell of its own is a stray one.
 
 ## Cost
 
-A quoted cell of several lines cannot begin with a separator or a line break.
+A quoted cell of several lines cannot both begin and end with a separator or a line break.
 
 ## Test
 

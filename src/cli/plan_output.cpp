@@ -8,9 +8,24 @@
 #include "core/planner/problem.h"
 #include "core/planner/report/seat_layers.h"
 #include "core/planner/video/cap_choice.h"
+#include "core/scenario/layer_limit.h"
+#include "core/scenario/wording.h"
 #include "results/verdict/shedding.h"
 
 namespace layercast::inline cli {
+namespace {
+
+void note_closed_modes(const Scenario& scenario) {
+  for (std::size_t mode = 0; mode < scenario.modes.size(); ++mode) {
+    if (is_mode_open_to_all(scenario, mode)) continue;
+    print_notes({"the mode " + in_quotes(scenario.modes[mode].name) +
+                 " is closed to layers that would pass the limit of " +
+                 counted(kMaxLayerPackets, "packet") +
+                 " in it. If they need it, use shorter segments."});
+  }
+}
+
+}  // namespace
 
 bool print_plan(const Planner& planner, const ScenarioRequest& request,
                 const PlanOptions& options) {
@@ -26,6 +41,7 @@ bool print_plan(const Planner& planner, const ScenarioRequest& request,
     std::fputs(text.c_str(), stream);
     std::fflush(stream);
   };
+  note_closed_modes(report.scenario);
   say(budget_text(report));
 
   side_by_side(

@@ -81,13 +81,14 @@ std::vector<LossModel> with_traces_in_first(const std::vector<LossModel>& parts)
   return moved;
 }
 
-// By the trace that loses most, for every mode.
-void fit_traces(const Scenario& scenario, LossModel& model) {
+// By the trace that loses most, for every mode. False if its losses have a rhythm, which `fit`
+// misjudges.
+bool fit_traces(const Scenario& scenario, LossModel& model) {
   Replays replays = replays_of({model});
   for (const ModeLoss& mode : model.modes) {
     if (mode.trace) replays.push_back(*mode.trace);
   }
-  if (replays.empty()) return;
+  if (replays.empty()) return true;
   const TraceReplay worst = std::ranges::max(
       replays, {}, [](const TraceReplay& replay) { return replay.spots.back()->mean_loss(); });
   const TraceFit fit = fit_trace(
@@ -97,6 +98,8 @@ void fit_traces(const Scenario& scenario, LossModel& model) {
               .promise = scenario.promise});
   model = without_traces(model);
   model.process = TimedBursts{{fit.loss, fit.loss}, fit.burst_ms};
+  return std::ranges::none_of(
+      fit.disagreements, [](const std::string& how) { return how.find("rhythm") != how.npos; });
 }
 
 }  // namespace
@@ -108,7 +111,7 @@ std::vector<EventChannel> with_traces_stacked(const Scenario& scenario,
     std::vector parts{scenario.groups[channel.group].loss};
     for (const std::size_t event : channel.events) parts.push_back(scenario.events[event].loss);
     parts = with_traces_in_first(parts);
-    if (parts.front().radio) fit_traces(scenario, parts.front());
+    if (parts.front().radio && !fit_traces(scenario, parts.front())) continue;
 
     Scenario alike = scenario;
     alike.groups[channel.group].loss = parts.front();

@@ -111,7 +111,8 @@ void try_rival_bearers(std::span<const Policy> parts, const BearerModes& first, 
   for (std::size_t mode = 0; mode < problem.scenario().modes.size(); ++mode) {
     BearerModes single = first;
     for (std::size_t layer = 0; layer < first.size(); ++layer) {
-      if (problem.is_promised(layer)) single[layer] = mode;
+      if (problem.is_promised(layer) && std::ranges::count(problem.modes(layer), mode) > 0)
+        single[layer] = mode;
     }
     add(single);
     add(improved(parts, single));

@@ -68,11 +68,13 @@ class CapSearch {
     whole.video.cap->slots = uncut_;
     whole.shed_peaks = false;
     if (has_room_for(whole) && has_room(uncut_)) return uncut_;
-    const std::uint32_t most = std::clamp(
+    // The estimate is for any mix of layers, and the run's own may fit under a higher cap.
+    const std::uint32_t likely = std::clamp(
         slots_for_cap(*scenario_.video.cap, needed.policy.at_budget(budget)), lowest_, uncut_);
+    const std::uint32_t most = std::clamp(budget * 99 / 100, likely, uncut_);
     const auto fits_without = [&](std::int64_t slots) { return has_room(most - slots); };
-    return most -
-           first_enough(0, 0, most - lowest_, fits_without, grain()).value_or(most - lowest_);
+    return most - first_enough(most - likely, 0, most - lowest_, fits_without, grain())
+                      .value_or(most - lowest_);
   }
 
   // A low risk goes before the bitrate, so the cap falls as far as that takes, while it helps.

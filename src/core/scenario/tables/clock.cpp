@@ -143,8 +143,16 @@ class ClockColumn {
     if (table_.rises(column_) ||
         std::ranges::none_of(std::array{1e3, 1.0, 1e-3, 1e-6}, are_intervals))
       return false;
-    for (double sum = 0; double& value : times_.values) {
-      if (!std::isnan(value)) value = sum += value;
+    // A gap may or may not span the lost rows before it, but each of those lasts a usual one.
+    const double usual = median(gaps);
+    double sum = 0, owed = 0;
+    for (std::size_t at = 0; at < times_.values.size(); ++at) {
+      double& value = times_.values[at];
+      if (std::isnan(value) || (at >= earlier_.size() && rows_[row_at(at)].is_lost)) {
+        owed = std::fmax(owed + usual, std::exchange(value, NAN));
+      } else {
+        value = sum += owed > 0 ? std::max(value, std::exchange(owed, 0) + usual) : value;
+      }
     }
     return true;
   }

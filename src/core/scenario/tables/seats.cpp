@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <sstream>
 
 #include "core/scenario/tables/cut_off.h"
 #include "core/scenario/tables/summaries.h"
@@ -36,7 +37,11 @@ bool is_called_linear(const Table& table) {
   constexpr auto kRemark =
       R"(\b(si?nrs?|cinr|units?|scale|values)\W{1,8}(\w{1,12}\W{1,8}){0,2}lin(ear)?\b|)"
       R"(\blinear (si?nr|cinr|unit|scale|value|ratio|power))";
-  if (mentions(table.remarks, kRemark)) return true;
+  std::istringstream remarks(table.remarks);
+  for (std::string line; std::getline(remarks, line);) {
+    const bool says_db = mentions(line, R"(\bdb\b)") && !mentions(line, R"(\bnot (in )?db\b)");
+    if (!says_db && mentions(line, kRemark)) return true;
+  }
   return std::ranges::any_of(table.unread, [&](std::size_t column) {
     return mentions(table.label(column), "unit|scale") &&
            mentions(table.cell(0, column), "^(lin(ear)?|ratio)$");

@@ -102,6 +102,11 @@ char Table::choose_separator(std::string_view sample) {
   return best.separator;
 }
 
+static bool is_whole_cell(std::string_view line, std::size_t at, char separator) {
+  const std::size_t begin = line.rfind(separator, at) + 1;
+  return trimmed(line.substr(begin, line.find(separator, at) - begin)).size() == 1;
+}
+
 // Returns false at a stray quote, which is then in the last row.
 bool Table::split(std::string_view text, char separator) {
   separator_ = separator;
@@ -124,6 +129,7 @@ bool Table::split(std::string_view text, char separator) {
   csv_set_delim(&csv, separator);
 
   bool quoted = false;
+  bool opened_alone = false;
   for (std::uint32_t number = 1; !text.empty(); ++number) {
     if (text.find_first_of("\r\n") == text.npos) open_line = number;
     std::string_view line = take_line(text);
@@ -141,10 +147,9 @@ bool Table::split(std::string_view text, char separator) {
     if (csv_parse(&csv, line.data(), line.size(), on_cell, {}, this) < line.size()) return false;
     quoted ^= std::ranges::count(line, '"') % 2;
     // So would two ditto marks, each of which is a cell of its own.
-    if (quoted && line.find('"') != line.npos) {
-      const std::string_view rest = line.substr(line.rfind('"') + 1);
-      const bool is_escaped = line.substr(0, line.rfind('"')).ends_with('"');
-      if (!is_escaped && trimmed(rest.substr(0, rest.find(separator))).empty()) return false;
+    if (const std::size_t first = line.find('"'); first != line.npos) {
+      if (opened_alone && is_whole_cell(line, first, separator)) return false;
+      opened_alone = quoted && is_whole_cell(line, line.rfind('"'), separator);
     }
     if (!quoted) csv_fini(&csv, on_cell, {}, this);
     if (!quoted && rows.back().cells == 0) {

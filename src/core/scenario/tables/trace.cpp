@@ -79,7 +79,11 @@ static std::optional<bool> says_that_one_is_lost(const std::string& label) {
 static void refuse_summary(const Table& table) {
   if (std::ranges::count(table.unread, 0) == 0 || is_value(table.cell(table.rows.back(), 0)))
     return;
-  if (const std::optional<std::size_t> row = row_of_a_summary(table, 0))
+  const std::optional<std::size_t> row = row_of_a_summary(table, 0);
+  const auto has_its_word = [&](const Table::Row& other) {
+    return table.cell(other, 0) == table.cell(*row, 0);
+  };
+  if (row && std::ranges::count_if(table.rows, has_its_word) == 1)
     table.refuse("looks like a summary; remove it, or use `where`", row);
 }
 
