@@ -122,12 +122,16 @@ class Network {
   // and it accepts none. Those that it dials go on, but no registry is told where it is.
   void stand_aside(bool aside);
   bool is_aside() const;
+  // Short of that, it can leave its name to any other process that claims it.
+  void yield_name(bool yields) { yields_name_ = yields; }
+  bool yields_name() const { return yields_name_; }
 
   Traffic traffic() const;
 
  private:
   struct State;
   std::unique_ptr<State> state_;
+  bool yields_name_ = false;
 };
 
 }  // namespace layercast::inline net

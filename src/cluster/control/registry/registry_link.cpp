@@ -62,7 +62,7 @@ void RegistryLink::learn_own_address(const std::string& seen_at) {
 }
 
 void RegistryLink::claim() {
-  if (network_.is_aside()) {
+  if (network_.is_aside() || (network_.yields_name() && claimed_at_ > Instant())) {
     correction_ = loop_.after(kBetweenClaims, [this] { claim(); });
     return;
   }

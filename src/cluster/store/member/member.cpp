@@ -102,6 +102,8 @@ class Member : public Role {
       }
     };
     worker_->submit(open, [this, result] {
+      context_.network.yield_name(!result->disk_failure.empty() && both_others_are(Phase::kVoting));
+      peers_.yield_name(context_.network.yields_name());
       if (!result->disk_failure.empty()) {
         note_obstacle(result->disk_failure);
         lends_ = result->generation > 0;

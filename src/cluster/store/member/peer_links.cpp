@@ -71,8 +71,14 @@ void PeerLinks::announce(MemberState me) {
   tell(std::move(me));
 }
 
+void PeerLinks::yield_name(bool yields) {
+  yields_ = yields;
+  if (yields) listeners_.clear();
+  if (members_[self_]) tell(*members_[self_]);
+}
+
 void PeerLinks::tell(MemberState me) {
-  me.process = process_;
+  me.process = yields_ ? 0 : process_;
   for (std::uint32_t index = 0; index < kStores; ++index) {
     const std::optional<MemberState>& other = members_[index];
     if (index != self_) me.heard[index] = other ? holder_of(*other) : NameHolder();

@@ -28,6 +28,10 @@ class PeerLinks {
   // them for life, and may join while only one member is heard. So each passes on the third's key.
   std::string own_authorities() const;
 
+  // While it yields, it keeps no other process of its name aside. Each such call also has the
+  // others dial again, so that they find one.
+  void yield_name(bool yields);
+
  private:
   // Adds who we are and whom we hear, and sends the state if that is news.
   void tell(MemberState me);
@@ -38,6 +42,7 @@ class PeerLinks {
   const Signer signer_;
   std::uint32_t self_;
   const std::uint64_t process_;
+  bool yields_ = false;
   Members members_;
   std::map<std::string, std::string> certificates_;  // By name.
   std::vector<std::unique_ptr<Link>> dialled_;

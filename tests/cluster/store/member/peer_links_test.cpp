@@ -55,6 +55,13 @@ TEST(PeerLinks, TellWhichProcessTheyHearUnderEachName) {
   std::optional<Peer> second(std::in_place, cluster, "store-2");
   ASSERT_NE(second->links.members()[1]->process, 0U);
   EXPECT_TRUE(first_tells_of(second->links.members()[1]->process));
+  second->links.yield_name(true);
+  EXPECT_TRUE(cluster.loop.run_until(
+      [&] { return first.links.members()[1] && first.links.members()[1]->process == 0; },
+      kPatience));
+  EXPECT_TRUE(first_tells_of(0));
+  second->links.yield_name(false);
+  EXPECT_TRUE(first_tells_of(second->links.members()[1]->process));
   second.reset();
   EXPECT_TRUE(first_tells_of(0));
 }
