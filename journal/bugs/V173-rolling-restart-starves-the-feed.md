@@ -24,4 +24,4 @@ None known. What it had not sent is paced as before, so it needs as long to catc
 
 ## Test
 
-`Towers.OneThatRestartsWithNoReaderTakesNoTimeOverWhatItHadSent`.
+`Towers.OneThatRestartsWithNoReaderTakesNoTimeOverWhatItHadSent`, and the case V173.

@@ -23,5 +23,5 @@ None.
 
 ## Test
 
-`Rulings.ATowersStartOnAirShowsThatTheEarlierSegmentsCame`. It replaces the case, whose trigger was a race of about 1 s, and which took rows that end early for a pass.
+`Rulings.ATowersStartOnAirShowsThatTheEarlierSegmentsCame`. The case V75 hangs on a race of about 1 s, and takes rows that end early for a pass.
 Made to demand the whole outage, that case failed before the fix, and passed twice of twice after it.

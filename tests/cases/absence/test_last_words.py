@@ -119,4 +119,8 @@ def test_an_outage_of_the_collectors_leaves_an_earlier_goodbye_standing():
     result = run.result()
     need(result["absences"].get("gone") or "in_doubt" in result["causes"], "the host never left")
     doubted = {row.segment for row in rows(run.out) if row.cause == "in_doubt"}
-    conclude(doubted.isdisjoint(range(5)), f"{run.verdict}; in doubt: {sorted(doubted)}")
+    gone = {row.segment for row in rows(run.out) if row.absent == "gone"}
+    conclude(
+        doubted <= set(range(5, 13)) and gone >= {3, 4, 13, 14},
+        f"{run.verdict}; in doubt: {sorted(doubted)}",
+    )

@@ -39,23 +39,33 @@ def test_a_freeze_shows_although_the_other_tower_is_out_of_reach():
     conclude(not late, f"{verdict['verdict']}; segment 2 counts as on time: {late}")
 
 
-@fault_case("KA16")
-def test_a_link_that_slows_both_ways_leaves_no_lasting_doubt():
-    """From 1 s on, all that passes to or from a host takes 0.18 s longer, which is more than its
-    phones have to spare. With --control, only what passes to it does.
+def slow_both_ways(delay_us, seconds):
+    """From 1 s on, all that passes to or from a host takes longer, by more than its phones have to
+    spare. With --control, only what passes to it does.
     """
     cluster = LabCluster(1)
     host = cluster.lab.nodes["host-1"].node
-    ways = [SlowWay([host.address], 180_000), *([] if CONTROL else [SlowUplink(host, 180_000)])]
-    options = no_head_start(deadline_ms=150, seconds=10, planned_s=10)
+    ways = [SlowWay([host.address], delay_us), *([] if CONTROL else [SlowUplink(host, delay_us)])]
+    options = no_head_start(deadline_ms=150, seconds=seconds, planned_s=seconds)
     run = cluster.start().air("run", *options, "--phones=40", wait_s=3)
     run.at(1)
     for way in ways:
         way.begin()
     verdict = run.result()
-    last = [row for row in rows("run") if row.segment >= verdict["segments"] - 20]
+    last = [row for row in rows("run") if row.segment >= verdict["segments"] - 10]
     need(last, "the last segments are unreported")
-    conclude(any(row.layer for row in last), f"{verdict['verdict']}: {verdict['causes']}")
+    doubted = sum(row.cause == "in_doubt" for row in last)
+    conclude(2 * doubted < len(last), f"{verdict['verdict']}: {verdict['causes']}")
+
+
+@fault_case("KA16")
+def test_a_link_that_slows_both_ways_leaves_no_lasting_doubt():
+    slow_both_ways(200_000, seconds=8)
+
+
+@fault_case("V251")
+def test_a_host_behind_a_slowed_link_is_confirmed_again_in_the_end():
+    slow_both_ways(180_000, seconds=10)
 
 
 @fault_case("KA15")

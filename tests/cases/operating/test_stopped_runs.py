@@ -114,7 +114,7 @@ def test_towers_that_stop_wakes_after_the_last_deadline_still_confirm_the_decode
 
 
 @fault_case("V163")
-def test_a_stop_that_finds_no_run_on_air_leaves_a_starting_one_its_operator():
+def test_a_stop_that_ends_a_starting_runs_operator_ends_that_run_too():
     """Once a tower has its settings, `run` waits for a lacking collector, and then stands still."""
     cluster = small_cluster(2, FORTY_PHONES)
     cluster.start(*(name for name in cluster.names if name != "collector-3")).serving()
@@ -128,11 +128,27 @@ def test_a_stop_that_finds_no_run_on_air_leaves_a_starting_one_its_operator():
     run.process.send_signal(signal.SIGSTOP)
     stopped = as_json("stop", cluster.path).get("stopped")
     run.process.send_signal(signal.SIGCONT)
-    need(not stopped, "the run was on air already")
+    status = run.finish(30).status
+    slots = sum(cluster.metric(tower, "tower_slots_aired") or 0 for tower in TOWERS)
+    conclude(
+        bool(stopped) and status is not None and not slots,
+        f"stopped {stopped}; the status of `run` is {status}; {slots} slots aired",
+    )
 
-    def has_aired_or_ended():
-        return run.process.poll() is not None or cluster.metric("host-1", "host_batches_total")
 
-    need(wait_for(has_aired_or_ended, 60), "it never went on air")
-    status = run.process.poll()
-    conclude(status is None, f"the status of `run` is {status}")
+@fault_case("V75")
+def test_hosts_that_the_next_run_wakes_account_for_their_whole_gap():
+    """Faults kill every node. With --control, they end by themselves under their own `run`."""
+    cluster = small_cluster(2, FORTY_PHONES).start().serving()
+    struck = faults(*[(1, "kill", name, 7 if CONTROL else 60) for name in cluster.names])
+    run = cluster.run("drill", "--segments=18", struck).on_air()
+    if CONTROL:
+        run.wait()
+    else:
+        run.at(6)
+        run.kill()
+        cluster.run("next", "--segments=2").wait()
+    cluster.fetch("drill", "--wait=3")
+    segments = {row.segment for row in rows(run.out) if row.phone == 0}
+    holes = sorted(set(range(max(segments, default=0))) - segments)
+    conclude(not holes, f"host-1 has rows for {sorted(segments)}, and none for {holes}")
