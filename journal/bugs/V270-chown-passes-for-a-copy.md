@@ -1,6 +1,6 @@
 # V270: A `chown` before a host's restart puts its gap in doubt
 
-Status: fixed
+Status: open
 Found by: an independent tester, a model.
 
 ## How it showed
@@ -13,12 +13,14 @@ The fix of [V9](V9-rewound-to-the-start-of-a-cut.md) took any file whose times o
 
 ## Fix
 
-A host goes by the file's time of birth, and by those two only on a file system that keeps none.
+At fdac4c00 a host went by the file's time of birth alone. That let in [V275](V275-backup-copied-over-the-files.md), a false `kept`, so it was undone.
+
+Not tried: rename an empty file at each sync. A copy over the files would leave two of them, and a `chown` one.
 
 ## Cost
 
-A backup that is written into the existing file goes unseen, as in [V14](V14-volume-rolled-back-to-a-cut.md).
+None.
 
 ## Test
 
-`ProgressRecord.KnowsACopyOfItselfEvenAfterWritingToIt`.
+Case V270, which is expected to fail.

@@ -154,10 +154,8 @@ std::int64_t birth_of(const Path& file) {
 }
 
 // A copy is a new file, or else is given its old time of modification. A write sets both times.
-// So a change of owner looks the same, and a host goes by the times only if no birth is known.
-bool may_be_restored(const Path& file, const Head& head, const Tail& tail) {
+bool may_be_restored(const Path& file, const Tail& tail) {
   if (tail.birth != 0 && tail.birth != birth_of(file)) return true;
-  if (tail.birth != 0 && head.host < kFirstTowerWriter) return false;
   struct stat status {};
   return stat(file.c_str(), &status) == 0 && (status.st_ctim.tv_sec != status.st_mtim.tv_sec ||
                                               status.st_ctim.tv_nsec != status.st_mtim.tv_nsec);
@@ -181,7 +179,7 @@ std::optional<Predecessor> read_progress(const Path& file, const Path& memory_co
     const Tail tail = tail_of(bytes);
     const Report record{{head.run, head.host, head.incarnation, kIncarnationRecord},
                         unwrap({head.key(), bytes.substr(sizeof head, head.length)})};
-    const bool is_a_copy = tail.copied == head.incarnation || may_be_restored(file, head, tail);
+    const bool is_a_copy = tail.copied == head.incarnation || may_be_restored(file, tail);
     return Predecessor{
         {std::get<Incarnation>(unseal(record)), head.next_segment,
          if_sound(tail.fed, tail.fed_checksum), if_sound(tail.unsealed, tail.unsealed_checksum),

@@ -1,5 +1,6 @@
 """Crashed receivers resume within 2 segments, or the verdict says so."""
 
+import os
 import resource
 import shutil
 import signal
@@ -24,6 +25,7 @@ from cases.harness.cluster import (
     FORTY_PHONES,
     STORES,
     TOWERS,
+    Cluster,
     bare_cluster,
     small_cluster,
 )
@@ -286,3 +288,23 @@ group = [{{ name = "stand", phones = 20, target_layer = 2, loss = 0.05 }}]
         conclude(not CONTROL and "within 2 segments" in run.said, run.said)
     took = run.result()["slowest_resume"]
     conclude(0 < took <= 2, f"{run.verdict}: a host took {took} segments to resume")
+
+
+@fault_case("V274")
+def test_hosts_that_restart_with_the_back_end_resume_in_time_or_are_refused():
+    """On two cores, three hosts restart together with a tower, a member and the collectors.
+
+    With --control, those of the back end restart 2 s later.
+    """
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])
+    scenario = "segments = 20\nsegment_ms = 250\nplan_ahead = 40\n" + STAND
+    for host in range(1, 4):
+        scenario += fault(1, "restart", f"host-{host}")
+    for node in ("tower-1", "store-1", "collector-1", "collector-2", "collector-3"):
+        scenario += fault(3 if CONTROL else 1, "restart", node)
+    cluster = Cluster(3, scenario, ["--phones=40", "--receivers-per-host=1"])
+    run = cluster.start().serving().run("run")
+    if run.refused():
+        conclude("restarts" in run.verdict, run.verdict)
+    verdict = run.result()
+    conclude(verdict["slowest_resume"] <= 2, f"{verdict['verdict']}: {verdict['reasons'][:1]}")

@@ -1,10 +1,6 @@
 #include "cluster/collector/lineage.h"
 
-#include <fcntl.h>
 #include <gtest/gtest.h>
-#include <sys/stat.h>
-
-#include <thread>
 
 #include "cluster/collector/progress_record.h"
 #include "support/temporary_directory.h"
@@ -204,13 +200,6 @@ TEST(ProgressRecord, KnowsACopyOfItselfEvenAfterWritingToIt) {
   first.write(kDead.progress);
   ASSERT_TRUE(loop.run_until([&] { return read_progress(file).has_value(); }, kPatience));
   EXPECT_FALSE(read_progress(file)->is_from_a_copy);
-
-  // The times of files go by the kernel's ticks.
-  std::this_thread::sleep_for(std::chrono::milliseconds(30));
-  std::filesystem::permissions(file, std::filesystem::perms::owner_all);
-  struct statx status {};
-  ASSERT_EQ(statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME, &status), 0);
-  EXPECT_EQ(read_progress(file)->is_from_a_copy, status.stx_btime.tv_sec == 0);
 
   std::filesystem::copy_file(file, backup);
   last_write_time(backup, last_write_time(file) - std::chrono::seconds(1));

@@ -110,12 +110,16 @@ std::vector<Tenants> nodes_on(std::span<const ClusterMachine> machines, std::uin
   return all;
 }
 
+std::vector<Duration> restarts_of_back_end(const ClusterMachine& machine,
+                                           const Scenario& scenario) {
+  return restarts_of(scenario, [&](std::string_view name) {
+    return std::ranges::count(machine.back_end, name, &Node::name) > 0;
+  });
+}
+
 // Nothing holds a starting node to some of the cores, as a local run does. But it takes as many.
 double share_beside_restarts(const ClusterMachine& machine, const Scenario& scenario) {
-  const auto is_here = [&](std::string_view name) {
-    return std::ranges::count(machine.back_end, name, &Node::name) > 0;
-  };
-  if (restarts_of(scenario, is_here).empty()) return 1;
+  if (restarts_of_back_end(machine, scenario).empty()) return 1;
   return 1 - cores_for_restarts(machine.speed.cores) / machine.speed.cores;
 }
 
@@ -129,9 +133,10 @@ std::optional<Shortage> refuse_outright(const ClusterMachine& machine, const Sce
   std::set<std::string, std::less<>> hosts;
   for (const std::uint32_t host : machine.hosts)
     hosts.insert(Node{.role = RoleKind::kHost, .index = host}.name());
-  return refuse_host_restarts(cores, scenario, restarts_of(scenario, [&](std::string_view name) {
-                                return hosts.contains(name);
-                              }));
+  return refuse_host_restarts(
+      cores, scenario,
+      restarts_of(scenario, [&](std::string_view name) { return hosts.contains(name); }),
+      restarts_of_back_end(machine, scenario));
 }
 
 struct Room {

@@ -35,13 +35,19 @@ double cores_for_restarts(double cores) {
 }
 
 std::optional<Shortage> refuse_host_restarts(double cores, const Scenario& scenario,
-                                             const std::vector<Duration>& restarts) {
+                                             const std::vector<Duration>& restarts,
+                                             const std::vector<Duration>& of_back_end) {
   const double allowed_s = to_seconds(kSegmentsToResume * scenario.times().frame_length());
   for (std::size_t last = 0; last < restarts.size(); ++last) {
     for (std::size_t first = 0; first <= last; ++first) {
       const std::size_t hosts = last - first + 1;
+      const std::size_t others = std::ranges::count_if(of_back_end, [&](Duration time) {
+        return abs(time - std::clamp(time, restarts[first], restarts[last])) <
+               from_seconds(kHostStartSeconds);
+      });
       const double needed_s =
-          kHostStartSeconds * std::max(1.0, static_cast<double>(hosts) / (kUsableShare * cores)) -
+          kHostStartSeconds *
+              std::max(1.0, static_cast<double>(hosts + others) / (kUsableShare * cores)) -
           to_seconds(restarts[last] - restarts[first]);
       if (needed_s < allowed_s) continue;
       return Shortage{
@@ -49,7 +55,8 @@ std::optional<Shortage> refuse_host_restarts(double cores, const Scenario& scena
                       "which is not within {} segments",
                       counted(hosts, "host"), to_seconds(restarts[first]), needed_s * 1000,
                       kSegmentsToResume),
-          hosts > 1 ? "longer segments or restarts that lie further apart" : "longer segments"};
+          hosts + others > 1 ? "longer segments or restarts that lie further apart"
+                             : "longer segments"};
     }
   }
   return std::nullopt;

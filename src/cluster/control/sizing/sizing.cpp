@@ -153,6 +153,10 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
   if (!refusal) refusal = refuse_receivers(machine.cores, scenario, costs, all);
   if (!refusal)
     refusal = refuse_host_restarts(for_hosts.cores, scenario, restarts_of(scenario, is_host));
+  if (!refusal) {
+    refusal = refuse_host_restarts(machine.cores, scenario, restarts_of(scenario, is_host),
+                                   restarts_of(scenario, std::not_fn(is_host)));
+  }
   if (refusal) {
     sizing.limit = refusal->limit + (refusal->is_for_waking ? hint : "");
     sizing.remedy = refusal->remedy;
