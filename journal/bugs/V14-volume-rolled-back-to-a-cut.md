@@ -5,7 +5,7 @@ Found by: a model's reading of the fix of [V9](V9-rewound-to-the-start-of-a-cut.
 
 ## How it shows
 
-As V9, but the progress file keeps its birth and its times agree, as after a snapshot of the whole volume. A backup that is written into the existing file does the same.
+As V9, but the progress file keeps its birth and its times agree, as after a snapshot of the whole volume.
 
 ## Why it is open
 

@@ -15,7 +15,7 @@ Only that disk knew that the host ran after the cut began.
 ## Fix
 
 This page first said that no fix is possible, since a loss of power leaves the same bytes. But it does not leave the same file. A copy has another time of birth,
-which the file now records: see also [V270](V270-chown-passes-for-a-copy.md). The successor's record says that it comes from a copy.
+which the file now records, or a time of modification that was set afterwards. The successor's record says that it comes from a copy.
 
 The gap is then in doubt for as far as the host can have held slots, and `down` from there. A goodbye, or a record from the true disk, ends the doubt.
 A copy that has missed a whole process cannot say how that one ended, so it explains no more than an empty disk.
@@ -24,7 +24,7 @@ Towers name no predecessor on a copy. For a host, that would leave the whole gap
 
 ## Cost
 
-A host that was killed, and returns on a copy, has five segments of 1 s in doubt.
+A host that was killed, and returns on a copy, has five segments of 1 s in doubt. A change of the file's owner or mode while the host is dead looks the same.
 A volume that is rolled back leaves no sign: [V14](V14-volume-rolled-back-to-a-cut.md).
 
 ## Test
