@@ -53,7 +53,7 @@ struct RunOnAir {
 };
 
 struct RoleStatus {
-  // The run that a tower or host is set up for.
+  // The run that a tower or host is set up for, or that a member knows to be on air.
   RunId run = 0;
   // A tower has its first plans, a host its receivers and feed; a store or collector answers.
   bool ready = false;

@@ -5,7 +5,8 @@
 namespace layercast::inline results {
 
 RunEnd::RunEnd(const Scenario& scenario, const Holdings& holdings,
-               std::span<const Incarnation> records)
+               std::span<const Incarnation> records,
+               const std::function<bool(std::uint32_t)>& was_heard)
     : aired_(scenario.segments) {
   for (const Incarnation& record : records) {
     if (!record.mark || !record.mark->ended_before) continue;
@@ -26,6 +27,11 @@ RunEnd::RunEnd(const Scenario& scenario, const Holdings& holdings,
     (writer.first < kFirstTowerWriter ? sealed : sent).add(held);
   }
   const std::uint32_t marked = aired_;
+  // That tower may have died with its records.
+  for (std::uint32_t segment = marked; was_heard && segment < scenario.segments; ++segment) {
+    if (sealed.contains(segment) && !sent.contains(segment) && was_heard(segment))
+      sent.add(Range::only(segment));
+  }
   const RangeSet later =
       sent.shared_with(sealed).shared_with(RangeSet({marked, scenario.segments}));
   if (!later.empty()) aired_ = later.ranges().back().end;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <span>
 
@@ -13,7 +14,9 @@ namespace layercast::inline results {
 
 class RunEnd {
  public:
-  RunEnd(const Scenario& scenario, const Holdings& holdings, std::span<const Incarnation> records);
+  // `was_heard` says whether some host heard a plan of that segment.
+  RunEnd(const Scenario& scenario, const Holdings& holdings, std::span<const Incarnation> records,
+         const std::function<bool(std::uint32_t)>& was_heard = nullptr);
 
   bool is_early() const { return is_early_; }
   // These have no outcomes, whatever a host that was away says of them.

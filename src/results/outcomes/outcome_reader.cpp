@@ -47,7 +47,11 @@ OutcomeReader::OutcomeReader(const RunDirectory& run)
   records.claims.readings = std::move(readings.claims.readings);
   records_damaged_ = records.is_damaged || readings.is_damaged || reports_.may_lack_any();
   const Holdings& holdings = reports_.holdings();
-  end_.emplace(settings_.scenario, holdings, records.claims.incarnations);
+  end_.emplace(
+      settings_.scenario, holdings, records.claims.incarnations, [this](std::uint32_t segment) {
+        return std::ranges::any_of(peek(segment).claims.batches,
+                                   [](const Batch& batch) { return !batch.plans_heard.empty(); });
+      });
   rulings_.emplace(settings_, holdings, records.claims, [this](std::uint32_t segment) {
     Contents contents = peek(segment);
     inquest_damaged_ = inquest_damaged_ || contents.is_damaged;

@@ -86,7 +86,7 @@ class Stop {
   std::optional<std::uint32_t> segments_begun(RunId run) {
     std::optional<std::uint32_t> begun;
     const auto hear = [&](const NodeState& state) {
-      if (const auto& aired = state.status.run_on_air) {
+      if (const auto& aired = state.status.run_on_air; aired && state.status.run == run) {
         begun = std::max(begun.value_or(0), aired->segment + 1);
       }
     };
@@ -94,9 +94,7 @@ class Stop {
     if (begun) return begun;
     const StatusMonitor hosts(network_, {.nodes = cluster_.layout().with_role(RoleKind::kHost)});
     hears_all(hosts);
-    for (const NodeState& host : hosts.nodes()) {
-      if (host.status.run == run) hear(host);
-    }
+    std::ranges::for_each(hosts.nodes(), hear);
     return begun;
   }
 
@@ -121,9 +119,10 @@ class Stop {
   std::uint64_t store_blank_run(bool asks_which) {
     std::uint64_t serial = highest(&RoleStatus::highest_serial);
     StoreClient store(cluster_.layout(), cluster_.keys_of(kOperator));
+    std::vector<KeptRun> runs;
     const auto job = [&] {
       if (asks_which) {
-        const std::vector<KeptRun> runs = store.runs(patience_);
+        runs = store.runs(patience_);
         if (!runs.empty() && !runs.back().blank && !runs.back().collected)
           stopped_ = runs.back().id;
       }
@@ -135,6 +134,10 @@ class Stop {
     while (!loop_.run_until([&] { return stored; }, patience_)) continue;
     for (const NodeState& member : members_.nodes()) {
       if (asks_which && stopped_ == member.status.finished_run) stopped_.reset();
+      // A store that was restored lacks the run whose time its members keep.
+      const RunId followed = member.status.run;
+      if (asks_which && followed != 0 && std::ranges::count(runs, followed, &KeptRun::id) == 0)
+        stopped_ = followed;
     }
     if (stopped_ && std::ranges::none_of(towers_, &NodeState::reachable)) record_the_end(*stopped_);
     return serial;

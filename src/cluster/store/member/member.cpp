@@ -62,7 +62,8 @@ class Member : public Role {
     const bool waits = !serving_ && obstacle_.empty();
     const KnownRun& run = time_witness_.run();
     const std::optional<RunOnAir> on_air = run.on_air(BootClock::now());
-    return {.ready = serving_,
+    return {.run = on_air ? run.id() : 0,
+            .ready = serving_,
             .obstacle = obstacle_,
             .trouble = waits ? "it waits for the other members" : obstacle_,
             .is_deaf = waits,
