@@ -54,3 +54,19 @@ da52f6c8 against the fixes up to V112 and V230. These are single runs on one cor
 | Measured venue | 338 | 4.4 | 3.9 |
 | A capped ladder | 1,125 | 19.9 | 18.0 |
 | Football | 1,946 | 17.4 | 18.2 |
+
+## Again at 982630f2
+
+Three alternating runs of each commit, on 32 cores of an AMD EPYC. Other tenants held up the first three runs.
+
+| | c1d3c1c7 | 982630f2 |
+|---|---|---|
+| CPU to plan `kestrel-arena.toml` | 3.8, 3.7, 2.7 s | 4.4, 4.1, 2.9 s |
+| `tight-cell.toml` | 2.3, 2.2, 1.5 s | 2.7, 2.5, 1.7 s |
+| `lte-stadium.toml` | 3.3, 3.1, 2.0 s | 3.4, 2.7, 2.4 s |
+| `full-match.toml` | 11.3, 11.6, 8.5 s | 17.5, 16.4, 13.6 s |
+| Their smallest budgets | 965, 716, 253 and 1,159 | The same |
+| That of `measured-venue/venue.toml`, whose model [was fitted again](bugs/V118-fit-for-the-smallest-layers.md) | 299 | 336 |
+| The crowd of `run kestrel-arena.toml --fit`, in thousands | 320, 290, 380 | 310, 360, 370 |
+
+Those runs of 8 segments missed nothing.

@@ -26,3 +26,7 @@ A restore that does not show as a copy, such as a snapshot of the whole file sys
 ## Test
 
 `GapsTest.AMarkFromARestoredDiskSaysNothingAgainstASuccessorOnTheOriginal`. The tester's script passes, and fails without the fix.
+
+## Still open, with no case
+
+A snapshot of the whole file system is not known for a copy, so a fetch can still lose that host's rows `down`.

@@ -22,3 +22,7 @@ One more look at the hosts' records in a fetch.
 ## Test
 
 Case V181.
+
+## Still open, with no case
+
+By reading, the guard is off if some written-off hosts are settled and others are not.

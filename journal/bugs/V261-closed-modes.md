@@ -22,3 +22,7 @@ The refusal's general advice on fades still follows.
 ## Test
 
 Case V261.
+
+## Still open, with no case
+
+The refusal still advises longer segments, after the note that gives the true cure.

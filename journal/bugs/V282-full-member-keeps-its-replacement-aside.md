@@ -23,3 +23,7 @@ Four handshakes a second meanwhile. A member whose ledger opens but whose etcd c
 ## Test
 
 `PeerLinks.TellWhichProcessTheyHearUnderEachName`, and the tester's script.
+
+## Still open, with no case
+
+A member whose ledger opens, but whose etcd cannot start, keeps its name.

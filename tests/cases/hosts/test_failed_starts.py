@@ -76,6 +76,12 @@ def test_time_down_after_one_failed_start_is_no_slow_resumption():
     conclude(verdict["slowest_resume"] <= 2, f"{verdict['verdict']}: {verdict['reasons']}")
 
 
+def rebooted():
+    boot_id = write("boot_id", f"{uuid.uuid4()}\n")
+    script = f'mount --bind {boot_id} /proc/sys/kernel/random/boot_id; exec "$@"'
+    return ["unshare", "--mount", "sh", "-ec", script, "sh"]
+
+
 @fault_case("V161")
 def test_a_reboot_does_not_excuse_the_starts_that_failed_before_it():
     """A host's starts fail for 6 s, until a reboot cures that.
@@ -83,10 +89,6 @@ def test_a_reboot_does_not_excuse_the_starts_that_failed_before_it():
     With --control, its supervisor is killed just the same, but the boot id stays.
     """
     enter_namespaces()
-    boot_id = write("boot_id", f"{uuid.uuid4()}\n")
-    script = f'mount --bind {boot_id} /proc/sys/kernel/random/boot_id; exec "$@"'
-    rebooted = ["unshare", "--mount", "sh", "-ec", script, "sh"]
-
     cluster = small_cluster(2, FORTY_PHONES).start().serving()
     run = cluster.run("run", "--segments=11", faults((1.5, "kill", "host-1", 0.3))).on_air()
     directory = os.open(cluster.data("host-1"), os.O_RDONLY)
@@ -94,7 +96,7 @@ def test_a_reboot_does_not_excuse_the_starts_that_failed_before_it():
     run.at(8)
     cluster.kill("host-1")
     os.close(directory)
-    cluster.start("host-1", prefix=() if CONTROL else rebooted)
+    cluster.start("host-1", prefix=() if CONTROL else rebooted())
     verdict = run.result()
     need(cluster.log("host-1").count("exited with status 4") > 5, "few starts failed")
     conclude(
@@ -119,12 +121,13 @@ def test_a_host_whose_supervisor_can_never_listen_is_not_gone():
     conclude(not verdict["absences"].get("gone"), summary(verdict))
 
 
-@fault_case("V203")
-def test_starts_that_cannot_reach_their_directory_count_too():
+def fail_on_a_read_only_volume(until_a_reboot):
     """A host has no supervisor, and for four starts its volume is empty and read-only."""
     enter_namespaces()
     cluster = small_cluster(2, FORTY_PHONES, supervised=False).start().serving()
     script = f'mount -t tmpfs -o ro none {cluster.data("host-1")}; exec "$@"'
+    if until_a_reboot:
+        script = "mount -t tmpfs none /dev/shm; " + script
     run = cluster.run("run", "--segments=8").on_air()
     run.at(0.5)
     cluster.kill("host-1")
@@ -132,6 +135,16 @@ def test_starts_that_cannot_reach_their_directory_count_too():
         run.at(seconds)
         cluster.start("host-1", prefix=["unshare", "--mount", "sh", "-ec", script, "sh"])
         need(cluster.nodes["host-1"].wait(20) == 4, "the start did not fail")
-    cluster.start("host-1")
+    cluster.start("host-1", prefix=rebooted() if until_a_reboot else ())
     verdict = run.result()
     conclude(verdict["slowest_resume"] > 2, f"slowest_resume {verdict['slowest_resume']}")
+
+
+@fault_case("V203")
+def test_starts_that_cannot_reach_their_directory_count_too():
+    fail_on_a_read_only_volume(until_a_reboot=False)
+
+
+@fault_case("V252")
+def test_also_if_a_reboot_follows():
+    fail_on_a_read_only_volume(until_a_reboot=True)
