@@ -1,6 +1,6 @@
 # V268: With fading and bursts on top, planning for a poor seat takes minutes
 
-Status: fixed
+Status: open
 Found by: an independent tester, a model.
 
 ## How it showed
@@ -9,11 +9,12 @@ A refusal took over 130 s, where 0.6.0 took 3 to 4 s. The page's search for advi
 
 ## Cause
 
-The fix of [V112](V112-briefest-fades.md) counted the phone's other losses exactly at every budget, even where it had nothing to add.
+The fix of [V112](V112-briefest-fades.md) takes time by the square of the packets, at every budget up to the largest. In a profile,
+33% went to counting the phone's other losses, and 62% to combining them with the allowance. That fix stays, since plans were too small without it.
 
 ## Fix
 
-It skips that where its allowance is zero.
+Skipping the work where the allowance is zero did not help: slow fades leave one for many numbers of spare packets. Not tried: a bound over coarse steps of the count.
 
 ## Cost
 
@@ -21,4 +22,4 @@ None.
 
 ## Test
 
-None in CI, where no test is timed. The tester's scenario was run by hand.
+Case V268, which is expected to fail.

@@ -22,7 +22,7 @@ Four handshakes a second meanwhile. A member whose ledger opens but whose etcd c
 
 ## Test
 
-`PeerLinks.TellWhichProcessTheyHearUnderEachName`, and the tester's script.
+`PeerLinks.TellWhichProcessTheyHearUnderEachName`, and the case V282.
 
 ## Still open, with no case
 

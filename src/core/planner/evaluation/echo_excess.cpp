@@ -89,12 +89,11 @@ std::vector<double> EchoExcess::of_even_fades(const UsedSlots& slots, std::uint8
     by_spare.resize(std::max(by_spare.size(), its.size()));
     for (std::size_t spare = 0; spare < its.size(); ++spare) by_spare[spare] += weight * its[spare];
   }
-  std::vector<double> excess(slots.size());
-  if (std::ranges::all_of(by_spare, [](double more) { return more == 0; })) return excess;
   // The phone's other losses use up spare packets.
   PhoneChannel others(worst_, mode);
   others.radio.reset();
   const std::vector<double> left = exact_counts(others, slots, true);
+  std::vector<double> excess(slots.size());
   for (std::size_t count = 1; count < left.size(); ++count) {
     for (std::size_t spare = 0; left[count] > 0 && spare < std::min(count, by_spare.size());
          ++spare)
