@@ -12,7 +12,7 @@ each first. Where a fix left something over, the end of its file says what.
 - [V172](bugs/V172-stale-operator-hides-a-crash.md),
   [V180](bugs/V180-restored-host-marks-a-finished-run.md),
   [V181](bugs/V181-lost-host-opens-a-directory-to-doubt.md),
-  [V261](bugs/V261-closed-modes.md),
+  [V268](bugs/V268-even-fades-slow-a-refusal.md),
   [V282](bugs/V282-full-member-keeps-its-replacement-aside.md)
 
 ## Leads

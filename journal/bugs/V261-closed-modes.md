@@ -13,16 +13,13 @@ V115 closed modes in silence.
 
 ## Fix
 
-A note names each such mode, the limit and the cure.
+A note names each such mode, the limit and the cure. Where a mode is closed to a layer that the limiting group needs, the refusal says so in place of
+its advice on fades, since longer segments would close more.
 
 ## Cost
 
-The refusal's general advice on fades still follows.
+Such a refusal does not mention long fades, which may be a second obstacle.
 
 ## Test
 
 Case V261.
-
-## Still open, with no case
-
-The refusal still advises longer segments, after the note that gives the true cure.
