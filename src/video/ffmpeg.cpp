@@ -140,6 +140,7 @@ VideoTrack probe_video(const Path& file) {
                    .width = shown_width(stream),
                    .height = stream.value("height", 0U),
                    .frames_per_s = frame_rate_of(stream)};
+  track.is_transport_stream = format.value("format_name", "") == "mpegts";
   track.has_square_pixels = track.width == stream.value("width", 0U);
   track.names_colour_matrix = stream.value("color_space", "unknown") != "unknown";
   track.file_start_s = to_number<double>(format.value("start_time", "")).value_or(0);

@@ -22,6 +22,7 @@ struct CodedFrame {
 struct VideoTrack {
   Path file;
   std::string codec;
+  bool is_transport_stream = false;
   // In square pixels.
   std::uint32_t width = 0;
   std::uint32_t height = 0;
