@@ -19,8 +19,6 @@ each first. Where a fix left something over, the end of its file says what.
 
 Testers saw each of these once, or only read it. Nobody has repeated them.
 
-- A blank-separated table with a name such as "East 2" and an empty last cell reads the neighbouring column.
-- `import` takes a cut-off `.ts` in silence. `watch` stretches a lower rendition of another shape.
 - After the collectors are restored, a new copy says that a fault which struck was not tried.
 - Restoring a mid-run backup of every node can give `cut_off` rows to phones that had decoded.
 - After the operator and both towers freeze together, faults are logged later than their absences.
