@@ -274,7 +274,7 @@ class Host final : public Role {
     }
     if (now < watch_.log().started() + kLead / 2) return;
     reporter_.close_run_if_over();
-    if (is_searching() && !feed_.is_disk_behind()) reporter_.mark();
+    if (is_searching() && !feed_.is_disk_behind()) reporter_.mark_search();
   }
 
   // The run may be all but over, so the operator is told at once.
