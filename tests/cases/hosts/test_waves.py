@@ -11,6 +11,13 @@ from cases.harness.runs import Run
 from cases.marks import fault_case
 
 
+def air_or_skip(run):
+    """Only a machine that is too small for the run may skip it."""
+    if not run.goes_on_air(120) and run.refused() and "this machine cannot carry" in run.verdict:
+        finish(NOT_HERE, run.verdict)
+    run.on_air()
+
+
 @fault_case("S321")
 def test_a_short_cut_costs_many_receivers_to_a_core_nothing():
     """Cuts of 1.2 s that take the end of a block must cost no outcome."""
@@ -19,8 +26,7 @@ def test_a_short_cut_costs_many_receivers_to_a_core_nothing():
     )
     options = [*sets(budget=975, spread_ms=950), "--segments", 7, "--receivers-per-host", 40]
     run = Run("run", KESTREL.read_text() + cuts, *options, "--phones", 2_000_000, "--fit")
-    if run.wait() not in (0, 1):
-        finish(NOT_HERE, f"this machine could not air it: {run.said[-400:]}")
+    air_or_skip(run)
     verdict = run.result()
     conclude(not harm(verdict), summary(verdict))
 
@@ -33,8 +39,7 @@ def test_a_receiver_that_stutters_holds_up_no_other():
     """
     crowd = "--phones=2000000", "--fit", "--set=spread_ms=950"
     run = Run("run", KESTREL, "--segments=7", "--hosts=1", "--receivers-per-host=40", *crowd)
-    if not run.goes_on_air():
-        finish(NOT_HERE, f"this machine could not air it: {run.said[-400:]}")
+    air_or_skip(run)
     host = run.pid_of("host-1")
     receivers = [p for p in family(host) if not children(p) and "receiver" in words_of(p)[0]]
     need(len(receivers) == 40, "not all receivers run")
