@@ -9,7 +9,7 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Left over from fixes
 
-- [V172](bugs/V172-stale-operator-hides-a-crash.md),
+- [V355](bugs/V355-host-begins-in-the-past.md),
   [V268](bugs/V268-even-fades-slow-a-refusal.md)
 
 ## Leads
@@ -18,8 +18,6 @@ Testers saw each of these once, or only read it. Nobody has repeated them.
 
 - Restoring a mid-run backup of every node can give `cut_off` rows to phones that had decoded. It did not in 18 tries, with nodes stopped in several orders and restored after the run.
   One had such rows before the restore, on hosts that outlived the back end by 3 s. That is the rule for decodes that no reading confirms.
-- After the operator and both towers freeze together, faults are logged later than their absences.
-- With segments of 20 s, restarting the collectors one by one left a plain cut `in_doubt`. With 3 s, a freeze of 0.15 s made two segments `paused`.
 - Under systemd, `DynamicUser` may remove the word of failed starts from `/dev/shm`.
 
 ## Unsteady or missing tests

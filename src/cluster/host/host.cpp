@@ -340,6 +340,9 @@ class Host final : public Role {
                 [this] {
                   return std::max(reporter_.next_segment(run_id_), feed_.remembered_progress());
                 },
+            .follows_a_failure = [this] { return reporter_.follows_a_failure(); },
+            .began_on_time =
+                [this] { return feed_.predates_start() || feed_.leaps().was_ever_right(); },
             .began = std::bind_front(&Host::begin, this, scenario),
             .owes_before = [this](std::uint32_t segment) { reporter_.owe_batches_before(segment); },
             .resumed_slowly = std::bind_front(&Reporter::mark_slow_resume, &reporter_),
