@@ -12,6 +12,11 @@ each first. Where a fix left something over, the end of its file says what.
 - [V355](bugs/V355-host-begins-in-the-past.md),
   [V268](bugs/V268-even-fades-slow-a-refusal.md)
 
+## Shown only with an earlier release's program
+
+- [V311](bugs/V311-dropped-plans-of-an-earlier-release.md): After an upgrade, a fetch cannot make an earlier release's dropped plans again
+- [V312](bugs/V312-earlier-release-judges-a-mixed-directory.md): An earlier release judges a directory to which a later fetch has added
+
 ## Leads
 
 Testers saw each of these once, or only read it. Nobody has repeated them.
