@@ -19,7 +19,6 @@ each first. Where a fix left something over, the end of its file says what.
 ## Shown only with an earlier release's program
 
 - [V311](bugs/V311-dropped-plans-of-an-earlier-release.md): After an upgrade, a fetch cannot make an earlier release's dropped plans again
-- [V312](bugs/V312-earlier-release-judges-a-mixed-directory.md): An earlier release judges a directory to which a later fetch has added
 
 ## Leads
 
