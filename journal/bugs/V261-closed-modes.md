@@ -13,12 +13,12 @@ V115 closed modes in silence.
 
 ## Fix
 
-A note names each such mode, the limit and the cure. Where a mode is closed to a layer that the limiting group needs, the refusal says so in place of
-its advice on fades, since longer segments would close more.
+A note names each such mode, the limit and the cure. Where a mode is closed to a layer that the limiting group needs, the refusal advises no
+longer segments, which would close more.
 
 ## Cost
 
-Such a refusal does not mention long fades, which may be a second obstacle.
+At first the refusal left out long fades: [V324](V324-closed-mode-hides-fades.md).
 
 ## Test
 

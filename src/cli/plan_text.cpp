@@ -127,8 +127,8 @@ std::string obstacle_text(const PlanReport& report) {
   }
   if (lacks_a_mode) {
     return fmt::format(
-        "No budget is enough in the modes that are open to the layers of {}. Shorter segments "
-        "would open more.\n{}",
+        "No budget is enough. If {} needs a closed mode, use shorter segments. Where one fade can "
+        "outlast a segment and its spread, a longer deadline helps.\n{}",
         assessment.limiting_group, seat);
   }
   return "No budget is enough. Where one fade can outlast a segment and its spread, only longer "
