@@ -316,3 +316,20 @@ def test_nor_is_a_fault_untried_that_struck_after_the_backup_of_every_node():
     cluster.restore(*cluster.names)
     headline = cluster.start().serving().fetch("copy", "--wait=3").json["headline"]
     conclude(headline.endswith("1 fault was not seen through"), headline)
+
+
+@fault_case("V370", cores=1)
+def test_nor_is_a_fault_untried_if_the_towers_are_restored_too():
+    """The hosts give their reports again. With --control, all keep their disks."""
+    lost = (*COLLECTORS, *TOWERS)
+    cluster = small_cluster(2, FOUR_PHONES).start().serving()
+    cluster.stop(*lost)
+    cluster.back_up(*lost)
+    run = cluster.start().run("match", "--segments=4", faults((0.5, "pause", "store-1", 0.5)))
+    need("not tried" not in run.result()["headline"], "the fault did not strike")
+    cluster.stop(*lost)
+    if not CONTROL:
+        cluster.restore(*lost)
+    cluster.start().await_reports()
+    headline = cluster.fetch("copy", "--wait=8").json["headline"]
+    conclude("not tried" not in headline, headline)
