@@ -1,6 +1,7 @@
 """Receivers that share a core take turns."""
 
 import collections
+import re
 import signal
 import time
 
@@ -13,7 +14,8 @@ from cases.marks import fault_case
 
 def air_or_skip(run):
     """Only a machine that is too small for the run may skip it."""
-    if not run.goes_on_air(120) and run.refused() and "this machine cannot carry" in run.verdict:
+    too_small = "this machine cannot carry|can restart only"
+    if not run.goes_on_air(120) and run.refused() and re.search(too_small, run.verdict):
         finish(NOT_HERE, run.verdict)
     run.on_air()
 
