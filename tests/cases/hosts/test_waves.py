@@ -1,11 +1,13 @@
 """Receivers that share a core take turns."""
 
 import collections
+import os
 import re
 import signal
 import time
 
-from cases.harness.case import CONTROL, KESTREL, NOT_HERE, conclude, finish, need
+from cases.harness.case import CONTROL, KESTREL, NOT_HERE, conclude, enter_namespaces, finish, need
+from cases.harness.cluster import TOWERS, Cluster
 from cases.harness.commands import SPOILT, fault, harm, rows, sets, summary
 from cases.harness.processes import children, family, send, words_of
 from cases.harness.runs import Run
@@ -31,6 +33,38 @@ def test_a_short_cut_costs_many_receivers_to_a_core_nothing():
     air_or_skip(run)
     verdict = run.result()
     conclude(not harm(verdict), summary(verdict))
+
+
+@fault_case("V300")
+def test_a_short_pause_of_both_towers_costs_ten_hosts_on_a_core_nothing():
+    """They have half of the advised crowd, and the back end has another core."""
+    enter_namespaces()
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {min(cores)})
+    apart = "taskset", "--cpu-list", str(max(cores))
+    scenario = """
+segments = 24
+segment_ms = 250
+deadline_ms = 250
+spread_ms = 100
+budget = 125
+plan_ahead = 40
+video.layer_kbps = [300, 1000, 2000]
+group = [{ name = "stand", phones = 1000000, target_layer = 3, loss = [0.05, 0.2] }]
+"""
+    for tower in [] if CONTROL else TOWERS:
+        scenario += fault(2.5, "pause", tower, 1.15)
+    cluster = Cluster(
+        10, scenario, ["--min-hosts=10"], prefix=lambda name: apart if "host" in name else ()
+    ).start()
+    probe = cluster.run("probe").finish()
+    advice = re.search(r"--phones (\d+)", probe.said)
+    if not advice:
+        finish(NOT_HERE, f"this machine has room for no crowd: {probe.said[-400:]}")
+    run = cluster.run("run", "--phones", int(advice[1]) // 2).finish()
+    if run.status is not None and run.refused():
+        finish(NOT_HERE, run.verdict)
+    conclude(run.status == 0 and not harm(run.json), f"{run.verdict}: {run.json.get('causes')}")
 
 
 @fault_case("V162", cores=4)
