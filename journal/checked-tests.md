@@ -217,9 +217,10 @@ This is a model's reading. It wrote none of the changes, and ran nothing.
 | Test and change | Commits | Judgement and reason |
 |---|---|---|
 | V172 shares its body with V355. | `f559ae19` | As strict. The towers still pause for 0.8 s, and the added `SIGCONT`s go to processes that run. |
-| V162 and S321 skip only on "this machine cannot carry". | `f9d0d578` | Stricter. But a slow machine can also refuse with "can restart only", which that commit does not skip. V162 waits 120 s for air time, where it skipped after 60 s. |
+| V162 and S321 skip only if the machine cannot carry the run or restart its receivers. | `f9d0d578`, `25cb377e` | Stricter, as any failure to air was skipped. V162 waits 120 s for air time, where it skipped after 60 s. |
 | T306's control waits on the members' own lines. | `b071a8d8` | As strict. The case itself is unchanged. |
 | V261 also forbids the advice of longer segments. V268 is no longer expected to fail. | `19792c97` | Stricter. |
+| V313 is no longer expected to fail. The fetch from upgraded nodes also checks the format. | `ab6e7c8a` | Stricter. |
 | V181 and V282 share their steps with new cases. | `c844deac` | As strict. Faults, limits and checks are the same, and V181 now needs some rows `down`. |
 | `HostRunTest` has two more handlers. | `f559ae19` | As strict. Their defaults keep the older tests on their old path. |
 | V163 demands that `stop` names the run, that `run` ends and that no slot airs. | `8844da65`, `1268a4be` | Stricter than at first. A collector is now left out, to hold `run` before air time. The count of slots is soft: it is read at once, and a tower that does not answer counts as 0. |
