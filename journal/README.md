@@ -94,6 +94,7 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [Lost hosts](lost-hosts.md) | How others prove that a host is gone |
 | [A match on cheap machines](cheap-machines.md) | One trial in three sizes, and a recount that needs no rule of absence |
 | [The long trials of 0.6.0](trials-0.6.md) | A whole match, and two questions for separate machines |
+| [Many hosts on one machine](many-hosts-0.7.md) | The faults of the trial on 1,000 machines, on 144 hosts |
 | [Records of deletion](records-of-deletion.md) | How the store tells a deleted record from one that it never had |
 | [Whole runs](whole-runs.md) | When the collectors may erase a run |
 | [Salvage](salvage.md) | Saving what a damaged store still has |

@@ -167,7 +167,7 @@ SIZES = {
         replaced=0,
         losses_until_s=3600,
     ),
-    "many": many_hosts(148),
+    "many": many_hosts(144),
     "full": FULL,
     "medium": replace(
         FULL,
