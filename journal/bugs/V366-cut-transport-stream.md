@@ -14,7 +14,8 @@ A transport stream has no index and no length. FFmpeg drops half a packet in sil
 
 ## Fix
 
-The file must end in whole packets. Its last segment is also decoded twice, once with other bytes after it: that changes only a picture whose frame
+The file must not end inside a packet of its video ([V323](V323-whole-video-is-called-cut.md)).
+Its last segment is also decoded twice, once with other bytes after it: that changes only a picture whose frame
 is not whole. The refusal has a command that drops the last frame without encoding.
 
 `-err_detect explode` reported none of four such frames of HEVC. A last packet without stuffing is no proof, since one whole frame in 184 ends so.
@@ -24,7 +25,7 @@ between two frames is a shorter recording, and imports as one.
 
 ## Cost
 
-Two more starts of FFmpeg for each transport stream. A capture that was ended inside a packet needs the command first.
+Two more starts of FFmpeg for each transport stream. A capture that was ended inside a packet of its video needs the command first.
 
 ## Test
 

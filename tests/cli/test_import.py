@@ -239,6 +239,24 @@ def test_a_cut_transport_stream_is_refused(
     assert [each for piece in pieces for each in pictures(piece)] == whole[: 25 - (kept <= 188)]
 
 
+@pytest.mark.parametrize("tail", [bytes(1000), b"\x47\x1f\xff\x10"], ids=["padding", "null-packet"])
+def test_what_follows_a_whole_video_is_no_cut(
+    layercast: Program, tmp_path: Path, tail: bytes
+) -> None:
+    video, out = clip(tmp_path / "a.ts"), tmp_path / "out"
+    whole = pictures(video)
+    video.write_bytes(video.read_bytes() + tail)
+    layercast("import", video, "--out", out)
+    pieces = sorted((out / "files").iterdir())
+    assert [each for piece in pieces for each in pictures(piece)] == whole
+
+
+def test_zeros_hide_no_cut(layercast: Program, tmp_path: Path) -> None:
+    video = clip(tmp_path / "a.ts")
+    video.write_bytes(video.read_bytes()[:-20] + bytes(1000))
+    assert "cut short" in layercast("import", video, "--out", tmp_path / "out", status=2).stderr
+
+
 def test_bad_input_is_named_and_nothing_is_replaced(layercast: Program, tmp_path: Path) -> None:
     own = tmp_path / "scenario.toml"
     own.write_text("mine")
