@@ -14,22 +14,17 @@ Only a row's number of cells was checked. The name makes one too many, and the e
 
 ## Fix
 
-A row is refused if a word before the column has one blank after it, and the other lines show that the row may have an empty cell:
-
-- The table is aligned, and the row's cell stands left of the column's gutter.
-- Single blanks part the cells, and the row has one more than another.
-- The last column holds words, and the row has a number there.
-
-The last two are weaker, so they pass over a word that begins with a digit, or that a number such as 12.5 follows. Quotes settle each.
+A row is refused if the table is aligned, the row's cell stands left of the column's gutter, and a word before it has one blank after it.
+Quotes settle it. If the headings show no gutters, the rows alone may, where one of them is padded after that word's place.
 
 Refusing every word before a whole number, or every row that ends in a blank, would refuse a public log whose rows all end in `5C422503D 18 -94 `.
-The first try asked only whether a row ends in a blank, and missed 96 of 500 generated tables. Counting its blanks, and also trying the gutters
-without the headings, misses 6. Those and the rows with no mark are [V365](V365-empty-cell-that-leaves-no-mark.md).
+Two weaker signs were tried, and refused sound logs: a row with more blanks than another ([V321](V321-padded-log-is-refused.md)), and a number in a last
+column of words ([V322](V322-names-of-digits-are-refused.md)). Tables that are not aligned are [V365](V365-empty-cell-that-leaves-no-mark.md).
 
 ## Cost
 
-Of 1,000 generated sound tables, 3 are refused: their headings were padded, and a ragged row's cell fell just under one.
-A blank-separated table of 900,000 rows takes 1.5 s to plan for 0.8.
+A sound table is refused if its ragged rows leave such gutters by chance. V321 has the count.
+A blank-separated table of 900,000 rows took 1.5 s to plan for 0.8, measured with the two weaker signs.
 
 ## Test
 

@@ -1,5 +1,5 @@
 // Between blanks, a name such as "East 2" makes a cell too many and an empty cell one too few. A
-// row with both has the right width, so it is held against the other lines.
+// row with both has the right width, so only an aligned table's gutters can show it.
 #include <algorithm>
 
 #include "core/scenario/tables/table.h"
@@ -28,19 +28,15 @@ std::vector<Extent> extents_in(std::string_view line, std::size_t first_byte = 0
   return extents;
 }
 
-// A time begins none, and a measured value such as -3 or 12.5 ends none.
-bool may_be_a_name(std::string_view word, std::string_view next) {
-  constexpr std::string_view kDigits = "0123456789";
-  return word.find_first_of(kDigits) != 0 &&
-         (next.find_first_not_of(kDigits) == next.npos || is_word(next));
-}
-
-// Those after its first cell, outside quotes.
-std::size_t blanks_in(std::string_view line) {
-  std::size_t blanks = line.size() - 1 - line.find_last_not_of(' ');
-  const std::vector<Extent> cells = extents_in(line);
-  for (std::size_t at = 1; at < cells.size(); ++at) blanks += cells[at].begin - cells[at - 1].end;
-  return blanks;
+// For each of the first `count` cells, whether any line has several blanks after it.
+std::vector<bool> padded_cells(std::span<const std::string_view> lines, std::size_t count) {
+  std::vector<bool> padded(count);
+  for (const std::string_view line : lines) {
+    const std::vector<Extent> cells = extents_in(line);
+    for (std::size_t at = 0; at < count && at + 1 < cells.size(); ++at)
+      if (cells[at].end + 1 < cells[at + 1].begin) padded[at] = true;
+  }
+  return padded;
 }
 
 // The columns as the eye sees them: between the gutters that are blank in every line.
@@ -103,27 +99,21 @@ void Table::check_blanks(std::size_t column) const {
     if (number == rows[lines.size()].line) lines.push_back(line);
   }
   Gutters gutters(top, lines, headings.size(), column);
-  // A comment's mark may have pushed the headings aside.
-  if (!gutters.show_the_column()) gutters = Gutters({}, lines, headings.size(), column);
-  // Where one blank parts the cells, or follows each, an empty cell leaves one more.
-  std::size_t fewest = SIZE_MAX;
-  for (const std::string_view line : lines) fewest = std::min(fewest, blanks_in(line));
-  const bool blanks_count = !gutters.show_the_column() && fewest <= headings.size();
-  const std::size_t last = headings.size() - 1;
-  const bool ends_in_words =
-      !gutters.show_the_column() && std::ranges::count(columns_of_values(0), last) == 0;
+  std::vector<bool> may_hold_names(column, true);
+  if (!gutters.show_the_column()) {
+    // A comment's mark may have pushed the headings aside. But ragged rows have gutters by chance.
+    gutters = Gutters({}, lines, headings.size(), column);
+    may_hold_names = padded_cells(lines, column);
+  }
+  if (!gutters.show_the_column()) return;
 
   for (std::size_t row = 0; row < lines.size(); ++row) {
     const std::vector<Extent> own = extents_in(lines[row]);
-    if (own.size() != headings.size()) continue;
-    const bool is_out_of_place = gutters.is_left_of_the_column(own[column]);
-    const bool may_lack_a_cell = (blanks_count && blanks_in(lines[row]) > fewest) ||
-                                 (ends_in_words && is_value(cell(row, last)));
-    if (!is_out_of_place && !may_lack_a_cell) continue;
+    if (own.size() != headings.size() || !gutters.is_left_of_the_column(own[column])) continue;
     for (std::size_t at = 0; at < column; ++at) {
       const std::string_view word = cell(row, at), next = cell(row, at + 1);
+      if (!may_hold_names[at]) continue;
       if (own[at].is_quoted || own[at].end + 1 < own[at + 1].begin || !is_word(word)) continue;
-      if (!is_out_of_place && !may_be_a_name(word, next)) continue;
       refuse(fmt::format("\"{0} {1}\" may be two cells, or one name in a row with an empty cell. "
                          "Put \"{0}\" in quotes, or else the whole name, with a dash for the "
                          "empty cell",

@@ -80,12 +80,7 @@ TEST(TableShape, ANameWithABlankHidesNoEmptyCell) {
            "Seat   SINR Note\n\nEast 2 3.5\nEast 3 12.5\n",
            "  Seat  SINR  CQI\r\n North  12.5    9\r\nEast 2   3.5     \r\n",
            "# Seat  SINR  CQI\nNorth   12.5  9\nEast 2  3.5\n",
-           "Seat SINR CQI\nNorth 12.5 9\nEast 2 3.5 \n",
-           "Seat SINR\nNorth 12.5\nEast 2 \n",
-           "Seat SINR CQI \nNorth 12.5 9 \nEast 2 3.5  \n",
-           "Seat SINR CQI\nNorth 12.5 9\nEast 2  4\n",
            "# Seat   SINR CQI\nNorth  12.5 9\nEast 2 3.5\n",
-           "Seat SINR Note\nNorth 12.5 wet\nEast 2 3.5\n",
        }) {
     for (const char* column : {"SINR", "2"})
       EXPECT_THAT(seats(text, column), HasSubstr("line 3: \"East 2\" may be two cells")) << text;
@@ -104,6 +99,16 @@ TEST(TableShape, BlanksWithOneReadingAreRead) {
            "Seat SINR Note\nNorth 12.5 wet\n\"East\" 2 3.5 \n",
        })
     EXPECT_EQ(seats(text), "[12.5, 2]") << text;
+}
+
+TEST(TableShape, AFullLogIsRead) {
+  for (const char* text : {
+           "iface SINR rssi\nwlan0 12  -80\nwlan0 2 -100\n",
+           "tech SINR CQI\nLTE 12 9 \nLTE 2 3\n",
+           "technology SINR rssi\nNR-NSA 12     -100\nLTE 2     -100\n",
+           "tech SINR cell\nLTE 12 A4DF\nLTE 2 4021\n",
+       })
+    EXPECT_EQ(seats(text), "[12, 2]") << text;
 }
 
 TEST(TableShape, NoRowPassesForAComment) {
