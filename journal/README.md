@@ -138,6 +138,7 @@ These are failed attempts at bugs:
 |---|---|---|
 | [Any asker](confirmed-deadlines-any-asker.patch) | A tower gives a reading that only members beside it second to any asker elsewhere | [O60](bugs/O60-two-machine-back-end.md) |
 | [Rival dials](links-rival-dials.patch) | A silent link stands while quick dials are made beside it | [J213](bugs/J213-sudden-long-delay-loses-the-feed.md), [J321](bugs/J321-slow-way-never-redialled.md) |
+| [First handshakes](absence-first-handshakes.patch) | A first silence is no cut while a peer's kernel holds a connection | [V301](bugs/V301-slow-handshakes-pass-for-a-cut.md) |
 | [A witness](memory-kill-witness.patch) | Evidence of a kill for lack of memory that outlasts a reboot | [J212](bugs/J212-memory-kill-then-reboot.md) |
 | [Late packets](tables-late-packets.patch) | A negative loss is taken off any earlier row that has few | [J347](bugs/J347-late-packets-counted-as-lost.md) |
 | [Late polls](tables-late-polls.patch) | A row makes up for a silence at the rate of its quiet neighbours | [J258](bugs/J258-late-poll-at-a-varying-rate.md) |

@@ -3,10 +3,6 @@
 The [known issues](../docs/known-issues.md) have the open bugs that a test shows. These have no test yet. Most come from reading, so reproduce
 each first. Where a fix left something over, the end of its file says what.
 
-## A false `kept`
-
-- [V301](bugs/V301-slow-handshakes-pass-for-a-cut.md): A host that restarts while the back end is short of CPU is `cut_off`, with no cut
-
 ## Misses that no fault explains
 
 - [KA9](bugs/KA9-whole-match-failed-isolation.md): In a whole match, hosts that nothing struck missed outcomes
