@@ -273,7 +273,8 @@ class Host final : public Role {
       hopeful_at_ = now;
     }
     if (now < watch_.log().started() + kLead / 2) return;
-    reporter_.close_run_if_over();
+    // Later word of the end does not show that this process missed nothing: only a clock can.
+    if (now < watch_.log().started() + kLead) reporter_.close_run_if_over();
     if (is_searching() && !feed_.is_disk_behind()) reporter_.mark_search();
   }
 
