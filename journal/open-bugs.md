@@ -11,6 +11,7 @@ each first. Where a fix left something over, the end of its file says what.
 
 - [V355](bugs/V355-host-begins-in-the-past.md),
   [V268](bugs/V268-even-fades-slow-a-refusal.md)
+- [V340](bugs/V340-healing-cut-leaves-sure-misses.md): A cut that heals link by link can still leave sure misses
 
 ## Shown only with an earlier release's program
 
@@ -22,6 +23,12 @@ Testers saw each of these once, or only read it. Nobody has repeated them.
 
 - Restoring a mid-run backup of every node can give `cut_off` rows to phones that had decoded. It did not in 18 tries, with nodes stopped in several orders and restored after the run.
   One had such rows before the restore, on hosts that outlived the back end by 3 s. That is the rule for decodes that no reading confirms.
+- A slow host that was killed before it learnt the run's time turned `incomplete` into `kept`, before the fix of V371.
+- A start that hangs for 6 s before the node's first log line counts as `down`, and not as slow.
+- With segments of 0.25 s or less and a busy back end, `paused` runs on for up to 0.8 s past the waking.
+- A run that was replaced under 0.5.0 or 0.6.0 blames hosts for segments that never aired.
+- A hanging disk takes up to 13 s to show in `status`.
+- With costly codes on busy cores, `run --cluster` gave no answer in 120 s. A small scenario with bursts on top of fading at 30 Hz took 333 s to plan.
 - Under systemd, `DynamicUser` may remove the word of failed starts from `/dev/shm`.
 
 ## Unsteady or missing tests

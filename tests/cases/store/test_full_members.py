@@ -48,7 +48,9 @@ def test_so_does_a_member_whose_etcd_cannot_start():
     """With --control, that member is killed first."""
     enter_namespaces()
     cluster = small_cluster(1, FOUR_PHONES, place=lambda name: "127.0.0.1").start().serving()
-    etcd = next(w[0] for w in map(words_of, family(cluster.nodes["store-2"].pid)) if w and "etcd" in w[0])
+    etcd = next(
+        w[0] for w in map(words_of, family(cluster.nodes["store-2"].pid)) if w and "etcd" in w[0]
+    )
     cluster.stop("store-2")
     version = write("version", subprocess.check_output([etcd, "--version"], text=True))
     broken = write("broken", f'#!/bin/sh\n[ "$1" = --version ] && /bin/cat {version}\n')
