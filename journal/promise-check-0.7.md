@@ -26,4 +26,5 @@ None gave a false layer or a second plan, counted a late decode, doubled a row o
 
 A fourth model [checked again](promise-check-0.7/later-fixes.md) the rows that the cluster's fixes up to 648e8cda touch. It found V370 and V371, a false `kept`.
 A fifth tried the fixes of files and the planner, and found four regressions, V321 to V324. All six are fixed.
+The attempt at V180, which that page has as holding, gave a false `kept` in two older cases and was undone.
 No tester tried the fixes of V371, V313 and V321 to V324.

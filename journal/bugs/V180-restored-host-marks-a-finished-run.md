@@ -1,6 +1,6 @@
 # V180: One host's old disk turns a whole, `kept` run into `incomplete`
 
-Status: fixed
+Status: open
 Found by: an independent tester, who is a model.
 
 ## How it showed
@@ -27,11 +27,8 @@ If a copy is started on another machine, finds no feed, and the original then re
 
 A snapshot of the whole file system does not show as a copy. A `kept` run again became `incomplete`, and lost its 10 rows `down`.
 
-The collectors' answer to the mark lists the host's processes. If it has later batches of one that the disk does not know, the process marks again, this time as from a copy.
-That needs no new kind of mark. Only the first answer counts, since a process that shows up later may have begun after the mark.
-A mark for failed starts is never taken back.
+[An attempt](../rolled-back-by-a-collectors-word.patch) took the disk for a copy if a collector had later batches of a process that the disk did not know.
+Case V180 passed with it, and a tester found nothing in 30 minutes. But cases R2 and P1 then showed a false `kept`: two plain restarts turned a failed feed into `down`.
+Why it took those disks for copies was not traced. It was undone, since the old bug is the lesser.
 
-Its cost: a host finds no feed and hears no collector, a clone of its whole volume takes over, and the first then reaches a collector. That time is `down`.
-
-Case V180 and `GapsTest.NorDoesOneWhoseProcessLearntLaterThatItsDiskWasRolledBack` show it.
-[V353](V353-rolled-back-host-ends-unheard.md) has a process that ends before any collector answers.
+Case V180 is expected to fail. [V353](V353-rolled-back-host-ends-unheard.md) is a variant that the attempt did not cure either.

@@ -1,7 +1,7 @@
 # V353: A rolled-back host that ends before it hears a collector makes a finished run `incomplete`
 
 Status: open
-Found by: a model's test of the fix of [V180](V180-restored-host-marks-a-finished-run.md).
+Found by: a model's test of an attempt at [V180](V180-restored-host-marks-a-finished-run.md).
 
 ## How it shows
 

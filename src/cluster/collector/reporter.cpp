@@ -123,26 +123,6 @@ bool Reporter::follows_a_failure() const {
 
 void Reporter::mark() { submit(lineage_.mark()); }
 
-void Reporter::mark_search() {
-  const std::optional<Incarnation> mark = lineage_.mark();
-  if (mark) search_ = mark;
-  submit(mark);
-}
-
-// Only the first answer counts. A process that shows up later may have begun after the mark.
-void Reporter::mark_if_rolled_back(const Inventory& collected) {
-  if (!search_ || !collected.runs.contains(search_->run)) return;
-  Incarnation mark = *std::exchange(search_, std::nullopt);
-  const RangeSet later({mark.previous->next_segment, kFirstReading});
-  for (const auto& [writer, held] : collected.of_run(mark.run, writer_)) {
-    if (spool_.held().of_run(mark.run).contains(writer) || held.shared_with(later).empty()) {
-      continue;
-    }
-    mark.previous->is_from_a_copy = true;
-    return submit(mark);
-  }
-}
-
 void Reporter::mark_feed_failure(Incarnation::Mark::FeedFailure failure) {
   submit(lineage_.mark_feed_failure(failure));
 }
@@ -435,7 +415,6 @@ void Reporter::dial_collectors() {
     const auto heard = [this, index = node.index] {
       if ((apart_ & 1U << index) != 0) answered_at_.at(index) = BootClock::now();
       mark_if_forgotten();
-      mark_if_rolled_back(collectors_.at(index)->peer_holds());
       note_acknowledgements();
       erase_old_runs();
     };

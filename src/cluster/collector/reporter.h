@@ -61,9 +61,6 @@ class Reporter {
   // Once it has begun: the last process on this disk ended in that run by its own fault.
   bool follows_a_failure() const;
   void mark();
-  // The same for a process that finds no feed. If the next collector to answer knows of a later
-  // process than this disk does, the disk was rolled back, and a second mark says so.
-  void mark_search();
   void uphold_mark() { lineage_.uphold_mark(); }
   void mark_feed_failure(Incarnation::Mark::FeedFailure failure);
   // This process seals no more batches. Its drafts stand in for those that it owes.
@@ -171,7 +168,6 @@ class Reporter {
   bool is_tower() const { return writer_ >= kFirstTowerWriter; }
   std::optional<ReportKey> perhaps_forgotten() const;
   void mark_if_forgotten();
-  void mark_if_rolled_back(const Inventory& collected);
   void erase_old_runs();
 
   const NodeContext context_;
@@ -183,7 +179,6 @@ class Reporter {
   IncarnationId incarnation_ = 0;
   bool reported_ = false;
   bool short_of_memory_ = false;
-  std::optional<Incarnation> search_;  // Its mark, until a collector has told of that run.
   std::optional<ReportKey> said_to_be_withheld_;
   IncarnationId confirmed_enrolment_ = 0;
   ProgressRecord progress_;

@@ -275,7 +275,7 @@ class Host final : public Role {
     if (now < watch_.log().started() + kLead / 2) return;
     // Later word of the end does not show that this process missed nothing: only a clock can.
     if (now < watch_.log().started() + kLead) reporter_.close_run_if_over();
-    if (is_searching() && !feed_.is_disk_behind()) reporter_.mark_search();
+    if (is_searching() && !feed_.is_disk_behind()) reporter_.mark();
   }
 
   // The run may be all but over, so the operator is told at once.

@@ -61,13 +61,6 @@ struct History {
     return gap;
   }
 
-  // A process may learn that only after its first mark.
-  bool ran_on_a_copy(IncarnationId id) const {
-    return std::ranges::any_of(marks, [&](const Incarnation& one) {
-      return one.mark->of == id && one.previous && one.previous->is_from_a_copy;
-    });
-  }
-
   // Whether the host's disk was right that nothing ran before `record` in this gap. A rewound
   // disk gives itself away by a later batch of the predecessor, or by an incarnation in between.
   // One that never learnt the run has left only a mark.
@@ -88,7 +81,7 @@ struct History {
     // A copy takes the place of the predecessor's own files, so it comes after whoever found those.
     const auto marks_gap = [&](const Incarnation& one) {
       return one.previous && one.previous->id == predecessor && one.mark->of != record.id &&
-             (record.previous->is_from_a_copy || !ran_on_a_copy(one.mark->of)) &&
+             (record.previous->is_from_a_copy || !one.previous->is_from_a_copy) &&
              !has_batch_in(one.mark->of, {0, kIncarnationRecord});
     };
     return std::ranges::none_of(batches, ran_in_gap) &&

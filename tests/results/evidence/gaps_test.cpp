@@ -163,17 +163,6 @@ TEST_F(GapsTest, AMarkFromARestoredDiskSaysNothingAgainstASuccessorOnTheOriginal
   EXPECT_EQ(gaps().unreported, RangeSet({3, 15}));
 }
 
-TEST_F(GapsTest, NorDoesOneWhoseProcessLearntLaterThatItsDiskWasRolledBack) {
-  const Incarnation::Previous by_a_copy{.id = 1, .next_segment = 3, .is_from_a_copy = true};
-  ran(1, {0, 3});
-  ran(2, {15, 20}, {{1, 3}});
-  records.push_back({.id = 8, .previous = {{1, 3}}, .mark = {{.of = 5}}});
-  records.push_back({.id = 9, .previous = by_a_copy, .mark = {{.of = 6}}});
-  EXPECT_EQ(gaps().unreported, RangeSet({3, 15}));
-  records.back().mark->of = 5;
-  EXPECT_EQ(gaps().down, RangeSet({3, 15}));
-}
-
 TEST_F(GapsTest, AFeedThatHadFailedTakesTheBlocksUpToTheDeathOutOfTheGap) {
   ran(1, {0, 5});
   ran(2, {15, 20}, {{1, 5}});
