@@ -1,6 +1,5 @@
 """The report's advice, pasted as its reader would, and replayed under the same events."""
 
-import json
 import shlex
 from pathlib import Path
 from typing import Any
@@ -44,15 +43,11 @@ class Follower:
         self.layercast, self.browser, self.directory = layercast, browser, directory
 
     def advised(self, scenario: str, *options: str) -> list[str]:
-        """The words to paste, from the page of a run that broke, or `advise` on a slow machine."""
+        """The words to paste, from the page of a run that broke."""
         self.command = ("simulate", write_scenario(self.directory, scenario), *options)
-        done = self.layercast(*self.command, "--out", self.directory / "a", "--json", status=1)
-        self.broken = json.loads(done.stdout)
+        self.broken = self.layercast.json(*self.command, "--out", self.directory / "a", status=1)
         self.browser.open(self.directory / "a/report.html", PHONE)
         assert self.browser.clipped() == []
-        if "the search for advice was given up" in done.stderr:
-            advice = json.loads(self.layercast("advise", self.directory / "a").stdout)
-            return [word for setting in advice["settings"] for word in ("--set", setting)]
         return shlex.split(self.browser.text(".finding pre").replace("\\\n", ""))
 
     def replayed(self, words: list[str], status: int = 0) -> Any:

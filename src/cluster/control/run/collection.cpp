@@ -101,12 +101,9 @@ std::optional<ReadBack> read_back(const RunDirectory& run) {
 bool lacks_nothing(const RunDirectory& run) {
   const ReadBack found = read_reports(run);
   const ReportStore reports(run.outcomes_file(), ReportStore::Access::kReadOnly);
-  const std::set<std::uint32_t> written_off = run.written_off();
-  const auto may_have_given_more = [&](std::uint32_t host) {
-    return found.hosts_owing.contains(host) && !written_off.contains(host);
-  };
   return found.reaches_the_end && found.has_a_towers_last_word &&
-         std::ranges::none_of(hosts_awaited(reports, run.settings()), may_have_given_more);
+         (std::ranges::includes(run.written_off(), found.hosts_owing) ||
+          only_lost_hosts_owe(reports, run.settings()));
 }
 
 // See kEveryHost.
@@ -321,7 +318,7 @@ Copy Collection::await_reports(Instant due, const StopRequest& stop, const Progr
     if (copy.whole && !awaits_evidence()) break;
     if (acknowledged && !owed.empty() && now >= next_inquiry) {
       if (has_last_word_of_a_tower(*reports, run_.settings()) && !awaits_evidence() &&
-          hosts_awaited(*reports, run_.settings()).empty()) {
+          only_lost_hosts_owe(*reports, run_.settings())) {
         break;
       }
       next_inquiry = BootClock::now() + kUsualWait;
