@@ -94,6 +94,7 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [Lost hosts](lost-hosts.md) | How others prove that a host is gone |
 | [A match on cheap machines](cheap-machines.md) | One trial in three sizes, and a recount that needs no rule of absence |
 | [The long trials of 0.6.0](trials-0.6.md) | A whole match, and two questions for separate machines |
+| [Many hosts on one machine](many-hosts-0.7.md) | The faults of the trial on 1,000 machines, on 144 hosts |
 | [Records of deletion](records-of-deletion.md) | How the store tells a deleted record from one that it never had |
 | [Whole runs](whole-runs.md) | When the collectors may erase a run |
 | [Salvage](salvage.md) | Saving what a damaged store still has |
@@ -115,6 +116,8 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [The check of 0.4](cluster-check-0.4.md) | Nothing: the fault schedules and a whole match, checked from outside on one machine |
 | [The last check of 0.5](final-check-0.5.md) | Nothing: [the promises](final-check/promises.md), checked from outside for the [cluster](final-check/cluster.md), the [planner and files](final-check/planner-and-files.md) and [operations](final-check/operations.md), and the [original scripts](final-check/original-scripts.md) of earlier bugs |
 | [The promises of 0.6](promise-check-0.6.md) | Nothing: the manual's promises, checked from outside under load |
+| [The promises of 0.7](promise-check-0.7.md) | Nothing: 173 promises, checked from outside under faults |
+| [The last checks of 0.7.0](release-0.7.md) | Nothing: a whole match, the bugs' first scripts, the package and earlier releases |
 | [Speed of 0.4](speed-0.4.md) | Nothing: every run against 0.3.0 |
 | [Costs of 0.5](costs-0.5.md) | Nothing: what the fixes cost in time and slots, against 0.4.0 |
 | [Speed of 0.6](speed-0.6.md) | Nothing: planning, budgets and phones, against 0.5.0 and the first version |
@@ -137,6 +140,7 @@ These are failed attempts at bugs:
 |---|---|---|
 | [Any asker](confirmed-deadlines-any-asker.patch) | A tower gives a reading that only members beside it second to any asker elsewhere | [O60](bugs/O60-two-machine-back-end.md) |
 | [Rival dials](links-rival-dials.patch) | A silent link stands while quick dials are made beside it | [J213](bugs/J213-sudden-long-delay-loses-the-feed.md), [J321](bugs/J321-slow-way-never-redialled.md) |
+| [First handshakes](absence-first-handshakes.patch) | A first silence is no cut while a peer's kernel holds a connection | [V301](bugs/V301-slow-handshakes-pass-for-a-cut.md) |
 | [A witness](memory-kill-witness.patch) | Evidence of a kill for lack of memory that outlasts a reboot | [J212](bugs/J212-memory-kill-then-reboot.md) |
 | [Late packets](tables-late-packets.patch) | A negative loss is taken off any earlier row that has few | [J347](bugs/J347-late-packets-counted-as-lost.md) |
 | [Late polls](tables-late-polls.patch) | A row makes up for a silence at the rate of its quiet neighbours | [J258](bugs/J258-late-poll-at-a-varying-rate.md) |

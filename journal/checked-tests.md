@@ -209,3 +209,21 @@ Open bugs are held more strictly: one that could not tell now fails, and so does
 | J212 | It holds where every process of the node is killed at once, so no design cures the whole bug. Where one could survive, a cure exists, and was left out by choice. |
 | J258, J347, K15, M106 | Each shows two truths with one file, so no reader can always give the right value. But a refusal is possible, and counts as the fix of J257, which is as ambiguous. To read on is a choice. J347's proof does not cover its refusal of running totals. |
 | K7, P9 | They hold within the premises that they state. Each names narrower cures that were not built. |
+
+## The changes since `1033be44`, and four before it
+
+This is a model's reading. It wrote none of the changes, and ran nothing.
+
+| Test and change | Commits | Judgement and reason |
+|---|---|---|
+| V172 shares its body with V355. | `f559ae19` | As strict. The towers still pause for 0.8 s, and the added `SIGCONT`s go to processes that run. |
+| V162 and S321 skip only if the machine cannot carry the run or restart its receivers. | `f9d0d578`, `25cb377e` | Stricter, as any failure to air was skipped. V162 waits 120 s for air time, where it skipped after 60 s. |
+| T306's control waits on the members' own lines. | `b071a8d8` | As strict. The case itself is unchanged. |
+| V261 also forbids the advice of longer segments. V268 is no longer expected to fail. | `19792c97` | Stricter. |
+| V313 is no longer expected to fail. The fetch from upgraded nodes also checks the format. | `ab6e7c8a` | Stricter. |
+| V181 and V282 share their steps with new cases. | `c844deac` | As strict. Faults, limits and checks are the same, and V181 now needs some rows `down`. |
+| `HostRunTest` has two more handlers. | `f559ae19` | As strict. Their defaults keep the older tests on their old path. |
+| V163 demands that `stop` names the run, that `run` ends and that no slot airs. | `8844da65`, `1268a4be` | Stricter than at first. A collector is now left out, to hold `run` before air time. The count of slots is soft: it is read at once, and a tower that does not answer counts as 0. |
+| V64 allows doubt in segments 5 to 12, and demands `gone` in 3, 4, 13 and 14. | `344c6040`, `1268a4be` | Rightly weaker than at first, when it allowed none: the argument of its bug's file holds. That covers only 6 to 11, so 5 and 12 are slack for timing. The bug itself, in 1 to 4, still fails it. |
+| V203 shares its body with V252. | `e75c2ec1` | As strict. Its steps are the same. |
+| In `test_kept_runs.py`, a host dies and loses its disk, so that the run is owed. | `c30fc85f` | As strict. The old set-up relied on V182, and every assertion stays. |

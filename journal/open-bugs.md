@@ -9,24 +9,27 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Left over from fixes
 
-- [V172](bugs/V172-stale-operator-hides-a-crash.md),
-  [V180](bugs/V180-restored-host-marks-a-finished-run.md),
-  [V181](bugs/V181-lost-host-opens-a-directory-to-doubt.md),
-  [V261](bugs/V261-closed-modes.md),
-  [V282](bugs/V282-full-member-keeps-its-replacement-aside.md)
+- [V355](bugs/V355-host-begins-in-the-past.md),
+  [V268](bugs/V268-even-fades-slow-a-refusal.md)
+- [V340](bugs/V340-healing-cut-leaves-sure-misses.md): A cut that heals link by link can still leave sure misses
+
+## Shown only with an earlier release's program
+
+- [V311](bugs/V311-dropped-plans-of-an-earlier-release.md): After an upgrade, a fetch cannot make an earlier release's dropped plans again
 
 ## Leads
 
 Testers saw each of these once, or only read it. Nobody has repeated them.
 
-- A blank-separated table with a name such as "East 2" and an empty last cell reads the neighbouring column.
-- `import` takes a cut-off `.ts` in silence. `watch` stretches a lower rendition of another shape.
-- After the collectors are restored, a new copy says that a fault which struck was not tried.
-- Restoring a mid-run backup of every node can give `cut_off` rows to phones that had decoded.
-- After the operator and both towers freeze together, faults are logged later than their absences.
-- With segments of 20 s, restarting the collectors one by one left a plain cut `in_doubt`. With 3 s, a freeze of 0.15 s made two segments `paused`.
+- Restoring a mid-run backup of every node can give `cut_off` rows to phones that had decoded. It did not in 18 tries, with nodes stopped in several orders and restored after the run.
+  One had such rows before the restore, on hosts that outlived the back end by 3 s. That is the rule for decodes that no reading confirms.
+- A slow host that was killed before it learnt the run's time turned `incomplete` into `kept`, before the fix of V371.
+- A start that hangs for 6 s before the node's first log line counts as `down`, and not as slow.
+- With segments of 0.25 s or less and a busy back end, `paused` runs on for up to 0.8 s past the waking.
+- A run that was replaced under 0.5.0 or 0.6.0 blames hosts for segments that never aired.
+- A hanging disk takes up to 13 s to show in `status`.
+- With costly codes on busy cores, `run --cluster` gave no answer in 120 s. A small scenario with bursts on top of fading at 30 Hz took 333 s to plan.
 - Under systemd, `DynamicUser` may remove the word of failed starts from `/dev/shm`.
-- If a member dies while the store is filled with over 1,000 plans, `run` can store its run and never air it.
 
 ## Unsteady or missing tests
 

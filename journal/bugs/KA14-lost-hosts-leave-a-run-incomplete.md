@@ -38,6 +38,18 @@ The next idea was to date it back to the last slot that it took. But its parents
 
 Its parents hear the same in both. So if it is lost, segments 1 to 5 may have been played, and must stay in doubt. A sound dating would gain two of the seven.
 
+Three rules for those two were tried, each once.
+
+| Also `gone` from each block that ends | In doubt in case KA14 | The 28 tests of lost hosts |
+|---|---|---|
+| After the proof's begins | 7 | Two fail, and in one `gone` hides a miss. |
+| At most 2 s before that | 4 | The same two fail. |
+| The same, if it begins 3 s after the first unreported deadline, and all other feeders have reported it | 5 | All pass, and so does case V7. |
+
+[The patch](../gone-before-links-close.patch) has the third. It reads only what is stored already, so it would change the verdicts of stored runs unless the format's number were raised.
+Nor is it shown to be sound: its 3 s rest on trials, and no record says that the host took no later slot. Hosts that fell mute at 2.1, 2.5 and 2.9 s were first `cut_off` in segments 5, 5 and 6.
+A sound rule needs parents that stop sending to a silent child, and record when.
+
 ## Why it is open
 
 No evidence of the blocks that the host held can be had. Let a host lose power for good in one history. In the other it is cut off at that instant, plays those blocks, misses them, and is then lost.

@@ -21,7 +21,10 @@ Receivers in waves [yield between cohorts, and count one wave in their priority]
 ## What remains
 
 Nodes on a receiver's core outrank it, and their handshakes can take that core for a whole margin. With lanes, the case lost one cohort of 55 phones in one run of 22.
-That run was not traced. In fourteen that were, nodes alone held a receiver up for as long as 49 ms. Handshakes that are cheaper, or have a lower priority, were not tried.
+That run was not traced. In fourteen that were, nodes alone held a receiver up for as long as 49 ms.
+
+[V300](V300-a-short-pause-starves-receivers.md) has the same cause. A handshake costs each end 1.3 ms, or 4.7 ms where the machine's OpenSSL prefers P-384.
+Fewer handshakes, cheaper ones and ones of a lower priority were tried on that bug, and none was a safe cure. They were not run on this case.
 
 ## Test
 

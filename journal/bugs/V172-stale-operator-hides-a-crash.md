@@ -13,7 +13,7 @@ The operator stayed behind for good. If it answered the new process first, that 
 
 ## Fix
 
-The operator corrects its clock: see [V171](V171-frozen-operator-strikes-late.md).
+The operator corrects its clock: see [V171](V171-frozen-operator-strikes-late.md). For the moment before that, see [V355](V355-host-begins-in-the-past.md).
 
 ## Cost
 
@@ -22,7 +22,3 @@ As there.
 ## Test
 
 Case V172.
-
-## Still open, with no case
-
-By reading, a host that starts between a peer's thaw and its correction can still take that peer's time.

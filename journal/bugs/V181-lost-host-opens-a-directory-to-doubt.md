@@ -23,6 +23,7 @@ One more look at the hosts' records in a fetch.
 
 Case V181.
 
-## Still open, with no case
+## What the first fix left
 
-By reading, the guard is off if some written-off hosts are settled and others are not.
+The guard held if all hosts that owed were written off, or if all were settled, and not for some of each. With one of each, 40 rows `down` changed.
+It now asks that of each host by itself. Case V181b shows it.

@@ -13,16 +13,13 @@ V115 closed modes in silence.
 
 ## Fix
 
-A note names each such mode, the limit and the cure.
+A note names each such mode, the limit and the cure. Where a mode is closed to a layer that the limiting group needs, the refusal advises no
+longer segments, which would close more.
 
 ## Cost
 
-The refusal's general advice on fades still follows.
+At first the refusal left out long fades: [V324](V324-closed-mode-hides-fades.md).
 
 ## Test
 
 Case V261.
-
-## Still open, with no case
-
-The refusal still advises longer segments, after the note that gives the true cure.

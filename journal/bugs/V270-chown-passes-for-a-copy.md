@@ -15,7 +15,16 @@ The fix of [V9](V9-rewound-to-the-start-of-a-cut.md) took any file whose times o
 
 At fdac4c00 a host went by the file's time of birth alone. That let in [V275](V275-backup-copied-over-the-files.md), a false `kept`, so it was undone.
 
-Not tried: rename an empty file at each sync. A copy over the files would leave two of them, and a `chown` one.
+These were weighed by reading, and none was built:
+
+| Sign of a copy | Against it |
+|---|---|
+| An empty file that is renamed at each sync, of which a copy leaves two | It misses a copy made while a sync hangs. A live `cp` or `tar` fails on the name that vanishes. |
+| A symbolic link, which `cp` makes anew and `chown` does not | It misses `rsync --inplace` with a `chown` after it. |
+| An extended attribute that is named after the last write | It misses `rsync -aX --inplace`. |
+| A file that is made anew before each write, and so is born after a copy's time of modification | It seems sound. But each write would wait for the directory, and a live backup can find the file gone. It needs a trial at full size. |
+
+Each miss would be a false `kept`, which is worse than this doubt.
 
 ## Cost
 

@@ -24,6 +24,4 @@ Four handshakes a second meanwhile. A member whose ledger opens but whose etcd c
 
 `PeerLinks.TellWhichProcessTheyHearUnderEachName`, and the case V282.
 
-## Still open, with no case
-
-A member whose ledger opens, but whose etcd cannot start, keeps its name.
+[V354](V354-member-without-etcd-keeps-its-name.md) has the member whose etcd cannot start.

@@ -8,6 +8,7 @@
 #include "cli/table.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/probability/run_risk.h"
+#include "core/scenario/layer_limit.h"
 #include "results/export/cost_json.h"
 #include "results/verdict/trimming.h"
 #include "results/verdict/words.h"
@@ -79,6 +80,15 @@ std::string needs_text(const PlanReport& report) {
          peak;
 }
 
+// Whether the mode can carry every layer that the group needs.
+bool is_open_to(const Scenario& scenario, std::size_t mode, const Group& group) {
+  for (std::size_t layer = scenario.ladder_of(group).first_needed_for(group.target_layer);
+       layer < scenario.target_in_plan(group); ++layer) {
+    if (!is_mode_open(scenario, mode, layer)) return false;
+  }
+  return true;
+}
+
 // Why no budget is enough.
 std::string obstacle_text(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
@@ -100,9 +110,13 @@ std::string obstacle_text(const PlanReport& report) {
         assessment.limiting_group);
   }
   std::string seat;
+  bool lacks_a_mode = false;
   for (const Group& group : scenario.groups) {
+    if (group.name != assessment.limiting_group) continue;
+    for (std::size_t mode = 0; mode < scenario.modes.size(); ++mode)
+      lacks_a_mode |= !is_open_to(scenario, mode, group);
     const std::optional<RadioLink> radio = group.assumed.value_or(group.loss).radio;
-    if (!radio || group.name != assessment.limiting_group) continue;
+    if (!radio) continue;
     const double has = radio->seats->at(group.coverage);
     const double needs = std::ranges::min(radio->thresholds_db);
     seat = fmt::format(
@@ -111,9 +125,14 @@ std::string obstacle_text(const PlanReport& report) {
         group.name, has, needs);
     if (has < needs) return "No budget is enough. " + seat;
   }
+  if (lacks_a_mode) {
+    return fmt::format(
+        "No budget is enough. If {} needs a closed mode, use shorter segments. Where one fade can "
+        "outlast a segment and its spread, a longer deadline helps.\n{}",
+        assessment.limiting_group, seat);
+  }
   return "No budget is enough. Where one fade can outlast a segment and its spread, only longer "
-         "segments or a "
-         "longer deadline help.\n" +
+         "segments or a longer deadline help.\n" +
          seat;
 }
 

@@ -174,6 +174,7 @@ class ReportCommand : public Command {
     if (run.settings().simulated) throw BadInput("--cluster: a simulation has no cluster");
     const RunningCluster cluster(*cluster_);
     const Copy copy = fetch(run, cluster, wait_for(run, cluster), progress_line());
+    if (copy.offered) run.upgrade();
     if (copy.offered && copy.plans < run.settings().scenario.segments &&
         fate_of(run.settings(), cluster, copy.round_trip).plans_dropped) {
       plan_again(run, progress_line());

@@ -119,9 +119,9 @@ void refuse_several_tracks(const Path& given, const nlohmann::json& streams) {
 VideoTrack probe_video(const Path& file) {
   const MemoryFile answer;
   constexpr const char* kEntries =
-      "stream=codec_name,color_space,width,height,sample_aspect_ratio,r_frame_rate,avg_frame_rate:"
-      "stream_side_data=rotation,displaymatrix:packet=pts_time,size,flags:format=format_name,start_"
-      "time";
+      "stream=id,codec_name,color_space,width,height,sample_aspect_ratio,r_frame_rate,"
+      "avg_frame_rate:stream_side_data=rotation,displaymatrix:packet=pts_time,size,flags:"
+      "format=format_name,start_time";
   const std::string errors =
       run_tool("ffprobe", file,
                {.arguments = {"-select_streams", "V", "-show_entries", kEntries, "-of",
@@ -140,6 +140,8 @@ VideoTrack probe_video(const Path& file) {
                    .width = shown_width(stream),
                    .height = stream.value("height", 0U),
                    .frames_per_s = frame_rate_of(stream)};
+  if (format.value("format_name", "") == "mpegts")
+    track.packet_id = std::stoi(stream.value("id", "0"), nullptr, 16);
   track.has_square_pixels = track.width == stream.value("width", 0U);
   track.names_colour_matrix = stream.value("color_space", "unknown") != "unknown";
   track.file_start_s = to_number<double>(format.value("start_time", "")).value_or(0);

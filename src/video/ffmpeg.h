@@ -22,6 +22,7 @@ struct CodedFrame {
 struct VideoTrack {
   Path file;
   std::string codec;
+  std::optional<int> packet_id;  // Its PID, if the file is a transport stream.
   // In square pixels.
   std::uint32_t width = 0;
   std::uint32_t height = 0;

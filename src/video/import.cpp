@@ -13,6 +13,7 @@
 #include "core/scenario/source.h"
 #include "core/scenario/wording.h"
 #include "video/av1_layers.h"
+#include "video/cut_short.h"
 #include "video/key_frames.h"
 #include "video/presentation.h"
 #include "video/starter_scenario.h"
@@ -116,6 +117,8 @@ void check_pieces(const std::vector<VideoTrack>& tracks, const Path& folder, std
                             : "Intra refresh does that, and so does a damaged frame.");
   }
   if (!unsound.empty()) throw BadInput(fault + mending_advice(tracks, segment_ms, unsound));
+  for (std::size_t index = 0; index < tracks.size(); ++index)
+    refuse_cut_frame(tracks[index], piece_in(folder, segments - 1, index + 1, suffix));
 }
 
 // The base layer's files hold the whole stream at first. A layer may be missing from some segments.
@@ -222,6 +225,7 @@ ImportedVideo import_video(const std::vector<Path>& inputs, std::uint32_t segmen
   if (out.empty()) throw BadInput("--out needs the name of a directory");
   std::vector<VideoTrack> tracks(inputs.size());
   std::ranges::transform(inputs, tracks.begin(), probe_video);
+  std::ranges::for_each(tracks, refuse_cut_packet);
   std::ranges::stable_sort(tracks, {}, &VideoTrack::bytes);
   const std::vector<SegmentStarts> starts = segment_starts(tracks, segment_ms);
 

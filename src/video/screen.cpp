@@ -47,6 +47,17 @@ struct Size {
 // 4:2:0 needs even sides.
 double even(double side) { return 2 * std::max(std::round(side / 2), 1.0); }
 
+Size upright_size(const auto& picture) {
+  const Size size{even(picture.width), even(picture.height)};
+  return picture.degrees % 180 == 0 ? size : Size{size.height, size.width};
+}
+
+// But for the rounding of a side to an even length, as 426x240 is of 16:9.
+bool has_shape_of(Size picture, Size other) {
+  return std::abs(picture.width * other.height - picture.height * other.width) <
+         2 * std::max(other.width, other.height);
+}
+
 // As large as it fits, with black around it.
 std::string filters_to_fit(Size picture, Size screen) {
   const double scale = std::min(screen.width / picture.width, screen.height / picture.height);
@@ -70,13 +81,9 @@ class ScreenRecorder {
   // Every segment's layers go through here first. The screen is as large as the largest picture.
   void measure(std::span<const Bytes> layers) {
     write_file(input_, as_text(is_raw_ ? join_av1_layers(layers) : layers.back()));
-    VideoTrack best = probe_video(input_);
-    if (shown_)
-      std::tie(best.degrees, best.width, best.height) =
-          std::tie(shown_->degrees, shown_->width, shown_->height);
-    if (best.degrees % 180 != 0) std::swap(best.width, best.height);
+    const VideoTrack best = probe_video(input_);
     if (pictures_.empty()) frames_ = best.frames.size();
-    const Size picture{even(best.width), even(best.height)};
+    const Size picture = shown_ ? upright_size(*shown_) : upright_size(best);
     pictures_.push_back(picture);
     if (picture.width * picture.height > screen_.width * screen_.height) screen_ = picture;
   }
@@ -92,8 +99,11 @@ class ScreenRecorder {
       words = {"-f", "obu", "-framerate", rate()};
     }
     words.insert(words.end(), {"-i", ffmpeg_url(input_)});
+    const VideoTrack own = probe_video(input_);
+    if (!shown_ && !has_shape_of(upright_size(own), pictures_[segments_]))
+      pictures_[segments_] = upright_size(own);
     // Or it would be shown by the matrix of the segment before. Players guess by the size.
-    if (const VideoTrack own = probe_video(input_); !own.names_colour_matrix) {
+    if (!own.names_colour_matrix) {
       const bool is_hd = std::min(own.width, own.height) > 576;
       words.insert(words.end(), {"-colorspace", is_hd ? "bt709" : "smpte170m"});
     }

@@ -1,5 +1,6 @@
 """The report's advice, pasted as its reader would, and replayed under the same events."""
 
+import json
 import shlex
 from pathlib import Path
 from typing import Any
@@ -43,11 +44,15 @@ class Follower:
         self.layercast, self.browser, self.directory = layercast, browser, directory
 
     def advised(self, scenario: str, *options: str) -> list[str]:
-        """The words to paste, from the page of a run that broke."""
+        """The words to paste, from the page of a run that broke, or `advise` on a slow machine."""
         self.command = ("simulate", write_scenario(self.directory, scenario), *options)
-        self.broken = self.layercast.json(*self.command, "--out", self.directory / "a", status=1)
+        done = self.layercast(*self.command, "--out", self.directory / "a", "--json", status=1)
+        self.broken = json.loads(done.stdout)
         self.browser.open(self.directory / "a/report.html", PHONE)
         assert self.browser.clipped() == []
+        if "the search for advice was given up" in done.stderr:
+            advice = json.loads(self.layercast("advise", self.directory / "a").stdout)
+            return [word for setting in advice["settings"] for word in ("--set", setting)]
         return shlex.split(self.browser.text(".finding pre").replace("\\\n", ""))
 
     def replayed(self, words: list[str], status: int = 0) -> Any:

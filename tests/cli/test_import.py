@@ -214,6 +214,49 @@ def test_half_a_download_is_refused(layercast: Program, tmp_path: Path, name: st
     assert "cut short" in layercast("import", video, "--out", tmp_path / "out", status=2).stderr
 
 
+@pytest.mark.parametrize(
+    "name, codec, kept",
+    [
+        ("a.ts", H264, 50),
+        ("a.m2ts", H264, 188),
+        ("a.ts", "libx265 -x265-params log-level=none:pools=none:open-gop=0:scenecut=0", 2 * 188),
+    ],
+    ids=["in-a-packet", "in-a-longer-packet", "in-a-frame"],
+)
+def test_a_cut_transport_stream_is_refused(
+    layercast: Program, tmp_path: Path, name: str, codec: str, kept: int
+) -> None:
+    video, out = clip(tmp_path / name, f"{codec} -bf 0", width=256), tmp_path / "out"
+    layercast("import", video, "--out", tmp_path / "whole")
+    whole = pictures(video)
+    os.truncate(video, int(probed(video, "packet=pos")[25]) + kept)
+    refusal = layercast("import", video, "--out", out, status=2).stderr
+    assert "cut short" in refusal
+    command = shlex.split(refusal.splitlines()[-1])
+    ffmpeg(*command[1:])
+    layercast("import", command[-1], "--out", out)
+    pieces = sorted((out / "files").iterdir())
+    assert [each for piece in pieces for each in pictures(piece)] == whole[: 25 - (kept <= 188)]
+
+
+@pytest.mark.parametrize("tail", [bytes(1000), b"\x47\x1f\xff\x10"], ids=["padding", "null-packet"])
+def test_what_follows_a_whole_video_is_no_cut(
+    layercast: Program, tmp_path: Path, tail: bytes
+) -> None:
+    video, out = clip(tmp_path / "a.ts"), tmp_path / "out"
+    whole = pictures(video)
+    video.write_bytes(video.read_bytes() + tail)
+    layercast("import", video, "--out", out)
+    pieces = sorted((out / "files").iterdir())
+    assert [each for piece in pieces for each in pictures(piece)] == whole
+
+
+def test_zeros_hide_no_cut(layercast: Program, tmp_path: Path) -> None:
+    video = clip(tmp_path / "a.ts")
+    video.write_bytes(video.read_bytes()[:-20] + bytes(1000))
+    assert "cut short" in layercast("import", video, "--out", tmp_path / "out", status=2).stderr
+
+
 def test_bad_input_is_named_and_nothing_is_replaced(layercast: Program, tmp_path: Path) -> None:
     own = tmp_path / "scenario.toml"
     own.write_text("mine")

@@ -115,6 +115,8 @@ def test_a_run_is_fetched_whole_from_upgraded_nodes(
     for copy in copies:
         assert len(plans) == 8 and plans_in(copy) == plans
         assert layercast("export", copy) == (tmp_path / "export.csv").read_text()
+        # V312. No earlier release opens settings of a format above 4.
+        assert json.loads((copy / "run.json").read_text())["format"] > 4
     assert not [*disks.glob("*/etcd"), *disks.glob("*/saved-log"), *disks.glob("*/*.damaged*")]
     # T501. Releases 0.5.0 and 0.6.0 start on any label up to format 4.
     assert min(json.loads(label.read_text())["format"] for label in disks.glob("*/node*.json")) > 4

@@ -15,7 +15,7 @@ from promises.judge.judgement import DEFAULT_SLACK_S, Case, judge
 from promises.lab.conditions import Conditions
 from promises.lab.trial import Trial, conduct, enter_namespaces
 from promises.match.play import play
-from promises.match.sizes import SIZES
+from promises.match.sizes import SIZES, many_hosts
 from promises.planted.bugs import BUGS, show_caught
 from promises.random_faults import Dice
 from promises.record.recorder import record
@@ -55,8 +55,11 @@ def _trial(arguments: argparse.Namespace) -> int:
 
 
 def _match(arguments: argparse.Namespace) -> int:
+    if arguments.hosts and arguments.size != "many":
+        raise SystemExit("--hosts is only for the size `many`")
     enter_namespaces()
-    findings = play(SIZES[arguments.size], arguments.failing_feed, arguments.program, arguments.out)
+    match = many_hosts(arguments.hosts) if arguments.hosts else SIZES[arguments.size]
+    findings = play(match, arguments.failing_feed, arguments.program, arguments.out)
     return _present(findings, arguments)
 
 
@@ -157,6 +160,7 @@ def main() -> int:
     )
     command.add_argument("size", choices=SIZES)
     command.add_argument("--failing-feed", action="store_true", help="which must break it")
+    command.add_argument("--hosts", type=int, help="of the size `many`, if not on 18 cores")
     command.set_defaults(action=_match)
 
     command = commands.add_parser("calm", parents=rehearsing, help="run a scenario without faults")

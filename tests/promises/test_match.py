@@ -11,6 +11,7 @@ from promises.faults import Fault, Kind
 from promises.judge.export import Absence, Cause
 from promises.judge.findings import Findings, Rule
 from promises.match.recount import Recount
+from promises.match.slow_cut import stages
 from promises.run_directory import Batch
 from promises.runner import check, default_program
 from promises.test_judge import PHONES, SEATS, SETTINGS, UNFED, outcomes
@@ -47,3 +48,13 @@ def test_the_recount_goes_by_the_faults_and_the_batches_whatever_the_export_says
     assert recounted(AS_SIMULATED, unfed) == ("broken", {Rule.COUNTED_ONCE})
     assert recounted(UNFED) == ("broken", {Rule.ISOLATION})
     assert recounted(GONE, Fault("host-1", Kind.WIPE, 11.5, 30)) == (None, set())
+
+    cut = Fault("host-1", Kind.CUT, 2, 30, ("tower-1", "collector-1"))
+    whole = stages(cut, {"tower-1": (2, 20), "collector-1": (4, 30)})
+    spreading = stages(cut, {"tower-1": (2, 25), "collector-1": (20, 30)})
+    healing = stages(cut, {"tower-1": (2, 30), "collector-1": (4, 6)})
+    assert recounted(GONE, *whole) == ("kept", set())
+    assert recounted(UNFED, *whole) == ("kept", {Rule.ABSENCE})
+    for within_reach in (spreading, healing):
+        assert recounted(UNFED, *within_reach) == ("broken", set())
+        assert recounted(GONE, *within_reach) == ("broken", {Rule.ABSENCE})

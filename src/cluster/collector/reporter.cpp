@@ -116,6 +116,11 @@ void Reporter::begin(RunId run, std::uint32_t first_segment, std::uint32_t seale
   submit(incarnation);
 }
 
+bool Reporter::follows_a_failure() const {
+  const std::optional<Incarnation::Previous>& previous = lineage_.progress()->incarnation.previous;
+  return previous && previous->death == Death::kFailed;
+}
+
 void Reporter::mark() { submit(lineage_.mark()); }
 
 void Reporter::mark_feed_failure(Incarnation::Mark::FeedFailure failure) {

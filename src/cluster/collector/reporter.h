@@ -58,6 +58,8 @@ class Reporter {
   void retire_enrolment();
   bool is_astray() const { return lineage_.is_astray(); }
   void begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed = 0);
+  // Once it has begun: the last process on this disk ended in that run by its own fault.
+  bool follows_a_failure() const;
   void mark();
   void uphold_mark() { lineage_.uphold_mark(); }
   void mark_feed_failure(Incarnation::Mark::FeedFailure failure);

@@ -273,7 +273,8 @@ class Host final : public Role {
       hopeful_at_ = now;
     }
     if (now < watch_.log().started() + kLead / 2) return;
-    reporter_.close_run_if_over();
+    // Later word of the end does not show that this process missed nothing: only a clock can.
+    if (now < watch_.log().started() + kLead) reporter_.close_run_if_over();
     if (is_searching() && !feed_.is_disk_behind()) reporter_.mark();
   }
 
@@ -340,6 +341,9 @@ class Host final : public Role {
                 [this] {
                   return std::max(reporter_.next_segment(run_id_), feed_.remembered_progress());
                 },
+            .follows_a_failure = [this] { return reporter_.follows_a_failure(); },
+            .began_on_time =
+                [this] { return feed_.predates_start() || feed_.leaps().was_ever_right(); },
             .began = std::bind_front(&Host::begin, this, scenario),
             .owes_before = [this](std::uint32_t segment) { reporter_.owe_batches_before(segment); },
             .resumed_slowly = std::bind_front(&Reporter::mark_slow_resume, &reporter_),

@@ -192,6 +192,12 @@ void HostRun::note_leap(Duration leap, Instant trusted_until, Instant now) {
   watch_.note_pause((leap < kShortestCut ? now : trusted_until) - leap, now);
   in_turn_at_leap_ = in_turn_;
   take_back({trusted_until, now});
+  if (handlers_.began_on_time()) return;
+  // Or a peer stood still, and this process began in the past. A failure's gap lasts until it
+  // plays, whoever stood still meanwhile.
+  gap_end_ = first_after_start(now);
+  gap_cause_ =
+      in_turn_ == first_ && handlers_.follows_a_failure() ? Cause::kFailed : Cause::kInDoubt;
 }
 
 void HostRun::take_back(const LeapRecord::Behind& behind) {
@@ -222,16 +228,19 @@ void HostRun::confirm_clock(Instant now) {
   if (decoded && now < *decoded + kTimeQuestionGap) handlers_.ask_time();
 }
 
-void HostRun::begin(Instant now) {
-  const Duration time = clock_->at_most(now);
+std::uint32_t HostRun::first_after_start(Instant now) const {
   const Duration started = clock_->at_least(now) - (now - watch_.log().started());
-  unsealed_ = std::max(first_answered(scenario_, schedule_, started, time),
-                       std::min(handlers_.predecessors_end(), scenario_.segments));
-  gate_.begin_with(unsealed_, time);
+  return first_answered(scenario_, schedule_, started, clock_->at_most(now));
+}
+
+void HostRun::begin(Instant now) {
+  unsealed_ =
+      std::max(first_after_start(now), std::min(handlers_.predecessors_end(), scenario_.segments));
+  gate_.begin_with(unsealed_, clock_->at_most(now));
   if (unsealed_ > 0) timeliness_.expect_predecessor(watch_.log().started());
   handlers_.began(unsealed_);
   handlers_.owes_before(first_not_owed(scenario_, unsealed_, clock_->at_least(now)));
-  in_turn_ = unsealed_;
+  first_ = in_turn_ = unsealed_;
   if (!is_over()) return;
   // It will seal no batch, and the run may have ended while it started.
   note_resumption(std::min(now, clock_->earliest_start + scenario_.start_of(scenario_.segments)));
@@ -343,7 +352,7 @@ void HostRun::seal(std::uint32_t segment, Instant now) {
   if (lost > 0) blame_the_feed(batch, lost);
   seals_.note(segment, now, timeliness_.time_to_spare(segment, origin));
   timeliness_.add_to(batch, handlers_.readings(), now);
-  watch_.log().explain(batch, schedule_, origin, overdue);
+  if (segment >= gap_end_) watch_.log().explain(batch, schedule_, origin, overdue);
   // The machine may have stood still only after those slots were lost.
   if (segment < in_turn_at_leap_ && batch.excuse == Excuse::kPause) {
     batch.excuse = Excuse::kNone;
@@ -372,6 +381,11 @@ Absence HostRun::own_absence_in(const Turn& turn) const {
 }
 
 void HostRun::note_absences(Batch& batch, const Turn& turn) {
+  if (turn.segment < gap_end_) {
+    std::ranges::fill(batch.outcomes, Outcome{0, gap_cause_});
+    batch.doubt = gap_cause_ == Cause::kInDoubt ? Doubt::kPauseOutOfTurn : Doubt::kNone;
+    return;
+  }
   batch.mark_absent(own_absence_in(turn));
   if (!batch.missing_slots.empty()) return;
   if (turn.segment < in_turn_at_leap_)

@@ -27,6 +27,10 @@ struct HostRunHandlers {
   std::function<void()> ask_time = [] {};
   // The first segment that no earlier process of this host sealed or owed.
   std::function<std::uint32_t()> predecessors_end = [] { return 0; };
+  // After a leap: whether that process ended by its own fault, and whether it is sure that this one
+  // did not take its first time from a peer that had stood still.
+  std::function<bool()> follows_a_failure = [] { return false; };
+  std::function<bool()> began_on_time = [] { return true; };
   // Once, when the run time is learnt. Every segment from this one on is then sealed, in order.
   std::function<void(std::uint32_t first_segment)> began;
   // The turns before this segment's are over, and some of their batches are yet to come.
@@ -93,6 +97,7 @@ class HostRun {
   void note_leap(Duration leap, Instant trusted_until, Instant now);
   void note_decoding(Instant now);
   void confirm_clock(Instant now);
+  std::uint32_t first_after_start(Instant now) const;
   void begin(Instant now);
   void tell_of_pauses();
   void note_resumption(Instant now);
@@ -134,6 +139,10 @@ class HostRun {
   // The first segment whose turn was not over: at the last tick, and when the last leap showed.
   std::uint32_t in_turn_ = 0;
   std::uint32_t in_turn_at_leap_ = 0;
+  // By a clock that has leapt since, the segments before this one lay in the gap before its start.
+  std::uint32_t gap_end_ = 0;
+  Cause gap_cause_ = Cause::kInDoubt;
+  std::uint32_t first_ = 0;
   Instant next_seal_;
   std::optional<Instant> all_in_since_;
   SealLog seals_;

@@ -375,10 +375,12 @@ std::optional<WhileDown> LostHosts::rule(std::uint32_t host, std::uint32_t segme
   return std::nullopt;
 }
 
-bool LostHosts::are_all_final() const {
-  return std::ranges::all_of(silences_, [](const auto& entry) {
-    return std::ranges::all_of(entry.second, &Silence::is_final);
-  });
+std::set<std::uint32_t> LostHosts::awaited() const {
+  std::set<std::uint32_t> hosts;
+  for (const auto& [host, silences] : silences_) {
+    if (!std::ranges::all_of(silences, &Silence::is_final)) hosts.insert(host);
+  }
+  return hosts;
 }
 
 std::set<std::uint32_t> LostHosts::owing(const SightingsOf& sightings_of) const {
@@ -423,8 +425,8 @@ LostHosts lost_hosts_in(const ReportStore& store, const RunSettings& settings) {
 
 }  // namespace
 
-bool only_lost_hosts_owe(const ReportStore& store, const RunSettings& settings) {
-  return lost_hosts_in(store, settings).are_all_final();
+std::set<std::uint32_t> hosts_awaited(const ReportStore& store, const RunSettings& settings) {
+  return lost_hosts_in(store, settings).awaited();
 }
 
 std::set<std::uint32_t> hosts_that_owe(const ReportStore& store, const RunSettings& settings) {

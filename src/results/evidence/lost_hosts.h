@@ -77,8 +77,8 @@ class LostHosts {
   std::optional<WhileDown> rule(std::uint32_t host, std::uint32_t segment, const Sightings& seen,
                                 WhileDown while_down) const;
 
-  // No host is still expected to report.
-  bool are_all_final() const;
+  // The hosts that are still expected to report.
+  std::set<std::uint32_t> awaited() const;
 
   // Those whose disks may hold reports that are lacking. A host holds none of the time after its
   // goodbye, unless a successor was seen. It asks about each segment of such a time.
@@ -90,7 +90,7 @@ class LostHosts {
 };
 
 // The last two, of a store.
-bool only_lost_hosts_owe(const ReportStore& store, const RunSettings& settings);
+std::set<std::uint32_t> hosts_awaited(const ReportStore& store, const RunSettings& settings);
 std::set<std::uint32_t> hosts_that_owe(const ReportStore& store, const RunSettings& settings);
 
 }  // namespace layercast::inline results

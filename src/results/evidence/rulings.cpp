@@ -12,7 +12,7 @@ namespace layercast::inline results {
 Rulings::Rulings(const RunSettings& settings, const Holdings& holdings,
                  const SegmentClaims& records, const Consult& consult)
     : settings_(settings),
-      supervisors_(records.incarnations),
+      supervisors_(holdings, records.incarnations),
       formats_(records.formats),
       absences_(settings, holdings, records.incarnations, records.readings) {
   if (!formats_.empty() && *formats_.begin() >= kFormatOf06) {

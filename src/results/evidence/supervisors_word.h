@@ -5,14 +5,18 @@
 #include <span>
 #include <string>
 
+#include "results/evidence/gaps.h"
 #include "results/format/batch.h"
 
 namespace layercast::inline results {
 
 struct SupervisorsWord {
-  explicit SupervisorsWord(std::span<const Incarnation> records)
-      : tells_of_every_fault(!records.empty() && format_of_run(records) > kFormatOf06),
-        is_of_earlier_release(!records.empty() && !tells_of_every_fault) {
+  // `records` are the incarnations among the holdings.
+  SupervisorsWord(const Holdings& holdings, std::span<const Incarnation> records)
+      : is_of_earlier_release(!records.empty() && format_of_run(records) <= kFormatOf06) {
+    const Forgotten forgotten = find_forgotten(holdings, records);
+    tells_of_every_fault = !records.empty() && !is_of_earlier_release &&
+                           forgotten.of_towers.empty() && forgotten.of_hosts.empty();
     for (const Incarnation& record : records) {
       if (!record.mark) continue;
       if (!record.mark->fault_lifted_at.empty()) lifted_at.insert(record.mark->fault_lifted_at);
@@ -21,8 +25,9 @@ struct SupervisorsWord {
     }
   }
 
-  bool tells_of_every_fault;
   bool is_of_earlier_release;
+  // As far as the reports reach. No supervisor gives again what the collectors have lost.
+  bool tells_of_every_fault = false;
   std::set<FaultRecord> faults;
   // See Incarnation::Mark::fault_lifted_at.
   std::set<std::string> lifted_at;

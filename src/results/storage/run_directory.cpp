@@ -171,6 +171,15 @@ void RunDirectory::refuse_if_gone() const {
                                    path_.string(), settings_.id));
 }
 
+void RunDirectory::upgrade() {
+  refuse_if_gone();
+  const Descriptor alone = lock(path_);
+  const Path file = path_ / kSettingsFile;
+  const std::string text = serialize(open(path_).settings());
+  if (Json::parse(read_file(file))["format"] == Json::parse(text)["format"]) return;
+  write_file(file, checksummed_ ? with_checksum(text, settings_.id) : text);
+}
+
 Path RunDirectory::outcomes_file() const { return path_ / kOutcomesFile; }
 
 Path RunDirectory::node_directory(const std::string& node) const {

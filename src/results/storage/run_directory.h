@@ -38,6 +38,10 @@ class RunDirectory {
   // Throws MachineFailure if the directory was removed, or has since been given to another run.
   void refuse_if_gone() const;
 
+  // Writes an earlier release's settings again in today's format, so that it refuses the directory.
+  // It would pass over any reports of today's format, and judge the rest.
+  void upgrade();
+
   const Path& path() const { return path_; }
   const RunSettings& settings() const { return settings_; }
   // Only for this object: the stored run keeps its own.

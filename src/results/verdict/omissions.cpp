@@ -17,28 +17,19 @@ namespace {
 constexpr double kClockSlackS = 0.25;
 
 // A fault is logged as it strikes, and each entry stands for one.
-std::size_t faults_not_logged(const Scenario& scenario, const RunLog& log) {
+std::vector<double> times_of_faults_not_logged(const Scenario& scenario, const RunLog& log) {
   std::map<std::pair<std::string_view, std::string_view>, std::multiset<double>> logged;
   for (const NodeEvent& event : log.events) logged[{event.node, event.what}].insert(event.at_s);
-  std::size_t missing = 0;
+  std::vector<double> missing;
   for (const Fault& fault : scenario.faults) {
     auto& times = logged[{fault.node, kFaultNames.at(static_cast<std::size_t>(fault.kind))}];
     if (const auto found = times.lower_bound(fault.at_s - kClockSlackS); found != times.end()) {
       times.erase(found);
     } else {
-      ++missing;
+      missing.push_back(fault.at_s);
     }
   }
   return missing;
-}
-
-std::size_t untried_faults(const RunSettings& settings, const Verdict& verdict) {
-  const Scenario& scenario = settings.scenario;
-  if (verdict.knows_faults) return faults_not_logged(scenario, verdict.log);
-  // Without a log, only their times tell.
-  const double end_s = to_seconds(scenario.deadline_of(scenario.segments - 1));
-  return std::ranges::count_if(scenario.faults,
-                               [&](const Fault& fault) { return fault.at_s >= end_s; });
 }
 
 std::size_t unfinished_events(const Scenario& scenario, const Verdict& verdict) {
@@ -64,7 +55,11 @@ void tell_of(std::size_t faults, std::size_t events, std::string_view fate, Verd
 
 void add_untried(const RunSettings& settings, Verdict& verdict) {
   const Scenario& scenario = settings.scenario;
-  const std::size_t faults = untried_faults(settings, verdict);
+  const std::vector<double> unlogged = times_of_faults_not_logged(scenario, verdict.log);
+  // Where the log may lack some, only their times tell.
+  const double end_s = to_seconds(scenario.deadline_of(scenario.segments - 1));
+  const std::size_t faults = std::ranges::count_if(
+      unlogged, [&](double at_s) { return verdict.knows_faults || at_s >= end_s; });
   const std::size_t events = std::ranges::count_if(
       verdict.totals.events, [](const EventCost& cost) { return cost.segments.empty(); });
   tell_of(faults, events, "not tried", verdict);
@@ -75,8 +70,7 @@ void add_untried(const RunSettings& settings, Verdict& verdict) {
             : "A fault strikes only while the run lasts, and `run` can reach its node.");
   }
 
-  const std::size_t unfinished =
-      verdict.knows_faults ? verdict.log.unfinished_faults : scenario.faults.size() - faults;
+  const std::size_t unfinished = verdict.log.unfinished_faults + unlogged.size() - faults;
   tell_of(unfinished, unfinished_events(scenario, verdict), "not seen through", verdict);
   if (unfinished > 0) {
     verdict.notes.emplace_back(

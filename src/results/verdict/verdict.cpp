@@ -168,7 +168,10 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   for (const FaultRecord& record : supervisors.faults) {
     verdict.log.add(settings.scenario.faults, record);
   }
-  verdict.knows_faults = verdict.knows_restarts || supervisors.tells_of_every_fault;
+  const bool reaches_the_end =
+      reader.end().is_early() || reader.segments_aired() >= settings.scenario.segments;
+  verdict.knows_faults =
+      verdict.knows_restarts || (supervisors.tells_of_every_fault && reaches_the_end);
   verdict.cut_short = segments_cut_short(settings, reader, verdict.log);
   verdict.cut_short.add(reader.end().unfinished());
   Evidence evidence(run, verdict);

@@ -1,10 +1,11 @@
-"""Towers that restart one by one are no failed feed."""
+"""Nodes that restart one by one put no absence in doubt."""
 
 
 from cases.harness.case import CONTROL, conclude, need, wait_for
 from cases.harness.cluster import small_cluster
 from cases.harness.commands import summary
 from cases.harness.runs import STAND, Run
+from cases.harness.schedule import rehearse
 from cases.marks import fault_case
 
 
@@ -45,4 +46,22 @@ def test_a_host_is_down_although_both_towers_restarted_earlier():
     conclude(
         verdict["verdict"] == "kept",
         f"{verdict['verdict']}; absent {verdict['absences']}; {verdict['reasons'][-1:]}",
+    )
+
+
+@fault_case("V357")
+def test_a_host_is_cut_off_although_the_collectors_restarted_earlier():
+    """While a block of 10 s leaves, each collector restarts, and then host 2 is cut off. No two
+    faults overlap.
+
+    With --control, the third collector does not restart.
+    """
+    struck = range(1, 3 if CONTROL else 4)
+    faults = [([f"collector-{n}"], "kill", 1.4 * n - 1.4, 1.4 * n - 0.4) for n in struck]
+    faults.append((["host-2"], "cut", 4.4, 21))
+    settings = "segment_ms=10000", "deadline_ms=10000", "spread_ms=9500"
+    verdict, _ = rehearse(faults, hosts=2, segments=1, settings=settings, receivers=1)
+    conclude(
+        verdict["absences"].get("cut_off") and not verdict["causes"].get("in_doubt"),
+        summary(verdict),
     )

@@ -20,7 +20,7 @@ def test_two_members_serve_the_operator_just_after_a_rebuild():
     cluster.kill(*STORES)
     cluster.start().serving()
     if CONTROL:
-        wait_for(lambda: call("status", cluster.path).returncode == 0, 60)
+        wait_for(lambda: "waits for the other" not in call("status", cluster.path).stdout, 60)
     cluster.kill("store-3")
     time.sleep(4)
     listing = cluster.launch("report", "--list", "--wait=6").finish()

@@ -20,4 +20,12 @@ group = [{{ name = "g", phones = 100, target_layer = 1, sinr_db = 5, fading = fa
 def test_a_refusal_names_the_limit_that_closed_the_only_mode_heard():
     done = call("plan", write("s.toml", CELL))
     said = done.stdout + done.stderr
-    conclude(done.returncode == 0 or re.search("10,?000", said), said[:400])
+    names_the_cure = re.search("10,?000", said) and "longer segments" not in said
+    conclude(done.returncode == 0 or names_the_cure, said[:400])
+
+
+@case("V324")
+def test_a_closed_mode_does_not_hide_the_cure_for_long_fades():
+    cell = CELL.replace("sinr_db = 5,", "sinr_db = 30, loss = 0.1, burst_ms = 1000,")
+    said = call("plan", write("s.toml", cell)).stdout
+    conclude("longer deadline" in said, said[:400])

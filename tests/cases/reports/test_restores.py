@@ -204,22 +204,132 @@ def test_nor_if_their_volumes_are_rolled_back():
     restore_all_nodes_on_air(in_place=True)
 
 
-@fault_case("V181", cores=1)
-def test_a_directory_with_a_lost_host_keeps_its_rows_after_the_collectors_are_restored():
-    """As V21, but another host vanishes, and so owes reports for good."""
-    cluster = small_cluster(3, FORTY_PHONES).start().serving()
+def with_a_backup_of_the_collectors(hosts):
+    cluster = small_cluster(hosts, FORTY_PHONES).start().serving()
     cluster.stop(*COLLECTORS)
     cluster.back_up(*COLLECTORS)
-    run = cluster.start().run("match", "--segments=14", faults((2.5, "kill", "host-2", 2))).on_air()
-    run.at(9)
-    cluster.kill("host-3")
-    need(run.result()["unreported"] == 0, "the loss of host-3 was not settled")
-    before = set(rows("match"))
+    return cluster.start()
+
+
+def restore_the_collectors(cluster):
     cluster.stop(*COLLECTORS)
     cluster.restore(*COLLECTORS)
     cluster.start(*COLLECTORS)
     noticed = wait_for(lambda: all("have lost reports" in cluster.log(one) for one in TOWERS), 60)
     need(noticed, "the towers did not notice the loss")
+
+
+def conclude_from_rows_down_after_a_restore(cluster):
+    down = {row for row in rows("match") if row.absent == "down"}
+    need(down, "the kill left no gap")
+    restore_the_collectors(cluster)
     fetched = cluster.fetch("match", "--wait=2")
-    changed = {row for row in before if row.absent == "down"} - set(rows("match"))
+    changed = down - set(rows("match"))
     conclude(not changed, f"the run is {fetched.verdict}, and {len(changed)} rows changed")
+
+
+@fault_case("V181", cores=1)
+def test_a_directory_with_a_lost_host_keeps_its_rows_after_the_collectors_are_restored():
+    """As V21, but another host vanishes, and so owes reports for good."""
+    cluster = with_a_backup_of_the_collectors(3)
+    run = cluster.run("match", "--segments=14", faults((2.5, "kill", "host-2", 2))).on_air()
+    run.at(9)
+    cluster.kill("host-3")
+    need(run.result()["unreported"] == 0, "the loss of host-3 was not settled")
+    conclude_from_rows_down_after_a_restore(cluster)
+
+
+@fault_case("V181b", cores=1)
+def test_so_it_does_beside_a_host_that_is_written_off():
+    """That one is replaced on an empty disk before anything proves it gone."""
+    cluster = with_a_backup_of_the_collectors(4)
+    options = "--segments=14", "--wait=6", faults((2.5, "kill", "host-2", 2))
+    run = cluster.run("match", *options).on_air()
+    run.at(9)
+    cluster.kill("host-3", "host-4")
+    cluster.wipe("host-4")
+    cluster.start("host-4")
+    owing = run.result()["unreported_hosts"]
+    need(len(owing) == 1, f"not just host-4 is unreported: {owing}")
+    call("report", run.out, "--write-off=host-4")
+    conclude_from_rows_down_after_a_restore(cluster)
+
+
+@fault_case("V350", cores=1)
+def test_a_fault_whose_record_the_collectors_have_lost_is_not_called_untried():
+    """With --control, they keep their disks."""
+    cluster = with_a_backup_of_the_collectors(2)
+    cluster.run("match", "--segments=3", faults((0.5, "kill", "store-1", 1))).result()
+    if not CONTROL:
+        restore_the_collectors(cluster)
+    cluster.fetch("copy", "--wait=5")
+    headline = call("report", "copy").stdout.partition("\n")[0]
+    is_doubted = "1 fault was not seen through" in headline
+    conclude("not tried" not in headline and is_doubted != CONTROL, headline)
+
+
+def roll_a_host_back_into_its_gap(starts):
+    cluster = small_cluster(2, FOUR_PHONES).start().serving()
+    run = cluster.run("match", "--segments=8").on_air()
+    run.at(2.5)
+    cluster.kill("host-2")
+    cluster.back_up("host-2")
+    run.at(4.5)
+    cluster.start()
+    run.result()
+    down = {row for row in rows("match") if row.absent == "down"}
+    need(down, "the kill left no gap")
+    cluster.stop()
+    if not CONTROL:
+        cluster.roll_back("host-2")
+    for _ in range(starts):
+        cluster.kill()
+        cluster.start("host-1", "host-2")
+        time.sleep(3)
+    cluster.start().await_reports()
+    fetched = cluster.fetch("match", "--wait=2")
+    changed = down - set(rows("match"))
+    conclude(not changed, f"the run is {fetched.verdict}, and {len(changed)} rows changed")
+
+
+@fault_case("V180", cores=1)
+def test_a_host_whose_volume_is_rolled_back_spoils_no_finished_run():
+    """The hosts then start before the other nodes. With --control, it keeps its disk."""
+    roll_a_host_back_into_its_gap(starts=1)
+
+
+@fault_case("V353", cores=1)
+def test_nor_if_it_is_killed_before_it_hears_a_collector():
+    """With --control, it keeps its disk."""
+    roll_a_host_back_into_its_gap(starts=2)
+
+
+@fault_case("V350b")
+def test_nor_is_a_fault_untried_that_struck_after_the_backup_of_every_node():
+    cluster = small_cluster(1, FOUR_PHONES).start().serving()
+    run = cluster.run("match", "--segments=9", faults((7.5, "pause", "store-1", 0.2))).on_air()
+    cluster.stop()
+    cluster.back_up(*cluster.names)
+    cluster.start()
+    need("not tried" not in run.result()["headline"], "the fault did not strike")
+    cluster.stop()
+    cluster.restore(*cluster.names)
+    headline = cluster.start().serving().fetch("copy", "--wait=3").json["headline"]
+    conclude(headline.endswith("1 fault was not seen through"), headline)
+
+
+@fault_case("V370", cores=1)
+def test_nor_is_a_fault_untried_if_the_towers_are_restored_too():
+    """The hosts give their reports again. With --control, all keep their disks."""
+    lost = (*COLLECTORS, *TOWERS)
+    cluster = small_cluster(2, FOUR_PHONES).start().serving()
+    cluster.stop(*lost)
+    cluster.back_up(*lost)
+    run = cluster.start().run("match", "--segments=4", faults((0.5, "pause", "store-1", 0.5)))
+    need("not tried" not in run.result()["headline"], "the fault did not strike")
+    cluster.stop(*lost)
+    if not CONTROL:
+        cluster.restore(*lost)
+    cluster.start().await_reports()
+    headline = cluster.fetch("copy", "--wait=8").json["headline"]
+    conclude("not tried" not in headline, headline)

@@ -67,6 +67,22 @@ def test_a_missed_segment_of_full_range_video_is_black():
     conclude(level <= 2, f"the missed segment has a brightness of {level} in 255")
 
 
+@case("V367")
+def test_a_lower_rendition_keeps_its_own_shape():
+    """A white square beside a wide picture. The control has the wide shape, rounded."""
+    low = "66x32" if CONTROL else "32x32"
+    ffmpeg(f"-f lavfi -i color=white:s={low}:r=10:d=1 low.mp4")
+    ffmpeg("-f lavfi -i testsrc2=s=256x128:r=10:d=1 -crf 1 high.mp4")
+    need(call("import", "low.mp4", "high.mp4", "--out=v").returncode == 0, "no import")
+    poor = [*sets(budget=20), "--set=group.*.target_layer=1"]
+    call("simulate", "v/scenario.toml", "--phones=2", *poor, "--out=run")
+    seen = as_json("watch", "run", "--phone=0", "--out=seat.mp4")
+    need(seen["layers"] == [1], "the phone did not play the lower rendition")
+    levels = ffmpeg("-i seat.mp4 -frames:v 1 -pix_fmt gray -f rawvideo -")
+    share = sum(level > 128 for level in levels) / len(levels)
+    conclude(share == (1 if CONTROL else 0.5), f"{low} covers {share:.0%} of a screen of 256x128")
+
+
 @case("V88")
 def test_a_long_frame_does_not_put_renditions_out_of_step():
     """A screen's recording has no frames from 1.1 s to 2.8 s. A plain transcode fills that gap."""

@@ -41,3 +41,26 @@ def test_ditto_marks_swallow_no_seat():
     answer = plan(["block,SINR", *lines])
     judge("slots", answer, lambda found: found["min_budget"], right, not CONTROL)
     sum_up()
+
+
+def judge_east_20(*tables):
+    """The seat "East 20" has 1.5 dB, and no last cell. The control writes that out."""
+    right = plan(["SINR", 21.5, 1.5])["min_budget"]
+    for lines in tables:
+        answer = plan([*lines[:2], '"East 20" 1.5 -'] if CONTROL else lines)
+        judge(str(lines), answer, lambda found: found["min_budget"], right, not CONTROL)
+    sum_up()
+
+
+@case("V320")
+def test_a_name_with_a_blank_hides_no_empty_cell():
+    judge_east_20(["seat     SINR  CQI", "North    21.5  14", "East 20  1.5"])
+
+
+@case("V365")
+def test_a_name_with_a_blank_hides_no_empty_cell_that_left_no_mark():
+    judge_east_20(
+        ["seat SINR CQI", "North 21.5 14", "East 20 1.5"],
+        ["seat SINR CQI", "North 21.5 14", "East 20 1.5 "],
+        ["seat SINR note", "North 21.5 wet", "East 20 1.5"],
+    )

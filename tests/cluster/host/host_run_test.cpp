@@ -64,6 +64,8 @@ class HostRunTest : public testing::Test {
         HostRunHandlers{
             .clock = [this] { return read_clock(); },
             .predecessors_end = [this] { return predecessors_end; },
+            .follows_a_failure = [this] { return follows_a_failure; },
+            .began_on_time = [this] { return began_on_time; },
             .began = [this](std::uint32_t first) { first_segment = first; },
             .owes_before = [this](std::uint32_t segment) { owed_before = segment; },
             .resumed_slowly = [this](std::uint32_t count) { slow_resume = count; },
@@ -125,6 +127,8 @@ class HostRunTest : public testing::Test {
   Duration doubt{};
   Duration started_ago{};
   std::uint32_t predecessors_end = 0;
+  bool follows_a_failure = false;
+  bool began_on_time = true;
   bool has_guide = true;
   int asks = 0;
   bool hears = true;
@@ -448,6 +452,43 @@ TEST_F(HostRunTest, WhatWasSealedBeforeALeapShowedIsMarkedAsFrozen) {
   set_time(1h);
   finish();
   EXPECT_EQ(frozen, RangeSet({0, sealed}));
+}
+
+class LeapAfterAStartTest : public HostRunTest {
+ protected:
+  // Of a segment that the leap passes over.
+  std::vector<Outcome> outcomes_with_a_leap_at(Duration time) {
+    start(100, 200, 100);
+    set_time(1100ms);
+    run_until_time(time);
+    set_time(1h);
+    finish();
+    return batches.at(50).outcomes;
+  }
+};
+
+TEST_F(LeapAfterAStartTest, LengthensTheGapOfAFailure) {
+  follows_a_failure = true;
+  began_on_time = false;
+  EXPECT_THAT(outcomes_with_a_leap_at(1100ms), Each(Outcome{0, Cause::kFailed}));
+  EXPECT_THAT(batches, Each(Field(&Batch::excuse, Excuse::kNone)));
+}
+
+TEST_F(LeapAfterAStartTest, LeavesAnyOtherGapInDoubt) {
+  began_on_time = false;
+  EXPECT_THAT(outcomes_with_a_leap_at(1100ms), Each(Outcome{0, Cause::kInDoubt}));
+}
+
+TEST_F(LeapAfterAStartTest, IsNoFailureOnceTheHostHasHadATurn) {
+  follows_a_failure = true;
+  began_on_time = false;
+  EXPECT_THAT(outcomes_with_a_leap_at(2s), Each(Outcome{0, Cause::kInDoubt}));
+}
+
+TEST_F(LeapAfterAStartTest, IsAPauseIfTheClockWasRightAtFirst) {
+  follows_a_failure = true;
+  EXPECT_THAT(outcomes_with_a_leap_at(1100ms), Each(Not(absent(Absence::kPresent))));
+  EXPECT_EQ(batches.at(50).excuse, Excuse::kPause);
 }
 
 TEST_F(HostRunTest, WhatNobodyConfirmedSaysSoAndAReadingAfterTheRunIsReported) {

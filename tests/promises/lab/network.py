@@ -32,6 +32,8 @@ COUNTERS = {
     BLOCKED: ("blocked", "packets"),
 }
 
+Link = tuple[Node, Node]
+
 
 def address(number: int) -> str:
     return str(HUB + 1 + number)
@@ -39,6 +41,11 @@ def address(number: int) -> str:
 
 def _addresses(nodes: list[Node], *roles: str) -> str:
     return f"{{ {', '.join(node.address for node in nodes if node.role in roles)} }}"
+
+
+def _both_ways(links: list[Link]) -> str:
+    ways = (way for link in links for way in itertools.permutations(link))
+    return f"{{ {', '.join(f'{a.address} . {b.address}' for a, b in ways)} }}"
 
 
 def _inside(machine: str) -> tuple[str, ...]:
@@ -81,6 +88,17 @@ class Network:
         sides = [", ".join({node.address for node in side}) for side in (near, far)]
         ways = itertools.permutations(sides)
         return self._filtering([f"ip saddr {{ {a} }} ip daddr {{ {b} }} drop" for a, b in ways])
+
+    def cutting_links(self) -> contextlib.AbstractContextManager[None]:
+        """The same for each link, both ways, from its `cut` until its `heal`."""
+        nft("add set ip lab cut_links { type ipv4_addr . ipv4_addr; }")
+        return self._filtering(["ip saddr . ip daddr @cut_links drop"])
+
+    def cut(self, links: list[Link]) -> None:
+        nft(f"add element ip lab cut_links {_both_ways(links)}")
+
+    def heal(self, links: list[Link]) -> None:
+        nft(f"delete element ip lab cut_links {_both_ways(links)}")
 
     def blocking_udp(self, node: Node) -> contextlib.AbstractContextManager[None]:
         ends = (f"ip {end} {node.address}" for end in ("saddr", "daddr"))

@@ -18,6 +18,7 @@ from promises.lab.lab import NOTICE_S
 from promises.lab.network import Network, address
 from promises.lab.node import LabNode
 from promises.match.sizes import Match, is_slow
+from promises.match.slow_cut import cut_slowly, stages
 
 
 def _cores(node: str, equal_hosts: bool) -> list[int]:
@@ -25,8 +26,8 @@ def _cores(node: str, equal_hosts: bool) -> list[int]:
     cores = sorted(os.sched_getaffinity(0))
     for_hosts = len(cores) - max(2, len(cores) // 8)
     third = for_hosts // 3
-    if third < 1:
-        raise RuntimeError("a match needs at least 5 cores")
+    if (for_hosts if equal_hosts else third) < 1:
+        raise RuntimeError(f"this match needs at least {3 if equal_hosts else 5} cores")
     if equal_hosts:
         return cores[:for_hosts] if role_of(node) == "host" else cores[for_hosts:]
     if role_of(node) != "host":
@@ -40,6 +41,7 @@ class Machines:
         self._program = program
         self._home = home
         self._equal_hosts = match.equal_hosts
+        self._cut_edge_s = match.cut_edge_s
         self._log = Log(home / "history" / "lab.jsonl")
         self._vanished = contextlib.ExitStack()
         self._running: dict[str, LabNode] = {}
@@ -82,6 +84,9 @@ class Machines:
                 inside = {fault.node for fault in faults}
                 near = [node for node in self._all if node.name in inside]
                 far = [node for node in self._all if node.name in first.peers]
+                if self._cut_edge_s:
+                    links = cut_slowly(self._network, near, far, first.span, self._cut_edge_s)
+                    return [row for fault in faults for row in stages(fault, links[fault.node])]
                 undo.enter_context(self._network.parting(near, far))
             else:
                 self._take_away(first)

@@ -84,7 +84,8 @@ class _Play:
         if name != "plan":
             words.append(f"--out={self._home / name}")
         if name == "run":
-            words += [f"--cluster={self._machines.cluster}", "--receivers-per-host=1"]
+            words.append(f"--cluster={self._machines.cluster}")
+            words.append(f"--receivers-per-host={match.receivers_per_host}")
         return list(map(str, words))
 
     def _await_nodes(self) -> str | None:

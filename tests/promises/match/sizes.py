@@ -14,6 +14,8 @@ CUT_ZONE = 1
 UNFED_ZONE = 2
 MOVED_TOWER = "tower-1"
 TOWER_AWAY_S = 2
+# Hosts that are lost together. In one instant, their processes' ends would take the others' cores.
+LOST_WITHIN_S = 3
 
 
 @dataclass(frozen=True)
@@ -39,6 +41,9 @@ class Match:
     budget_factor: float | None = None
     # Otherwise half of them are slow.
     equal_hosts: bool = False
+    receivers_per_host: int = 1
+    # A cut takes so long to spread, and again to heal.
+    cut_edge_s: float = 0
 
     @property
     def host_names(self) -> list[str]:
@@ -82,6 +87,46 @@ class Match:
         return faults
 
 
+class ManyHosts(Match):
+    """The faults of the trial on 1,000 machines. See journal/many-hosts-0.7.md."""
+
+    def faults(self, failing_feed: bool) -> list[Fault]:
+        """The cut begins after a fifth of the run, and is whole for `cut_s`."""
+        if failing_feed:
+            raise SystemExit("this size has no failing feed")
+        everybody = [*STORES, *TOWERS, *COLLECTORS, *self.host_names]
+        faults = _cut(everybody, CUT_ZONE, self.segments / 5, self.cut_s + 2 * self.cut_edge_s)
+        others = random.Random(self.hosts).sample(self.host_names[FIRST_TIER:], self.lost - 1)
+        for turn, host in enumerate([*others, self.host_names[0]]):
+            start = self.losses_until_s - LOST_WITHIN_S * turn / self.lost
+            faults.append(Fault(host, Kind.WIPE, start, math.inf))
+        return faults
+
+
+def many_hosts(hosts: int, segments: int = 600) -> Match:
+    """Each phone is a process. `run` accepts about nine such hosts for each of their cores."""
+    receivers = 40
+    return ManyHosts(
+        KESTREL,
+        (),
+        segments=segments,
+        load=0,
+        phones=receivers * hosts,
+        receivers_per_host=receivers,
+        budget_factor=1,
+        hosts=hosts,
+        equal_hosts=True,
+        dead=0,
+        lost=math.ceil(hosts / 10),
+        replaced=0,
+        losses_until_s=0.85 * segments,
+        replaced_after_s=0,
+        cut_s=60,
+        cut_edge_s=30,
+        failing_feed_s=0,
+    )
+
+
 def _cut(nodes: list[str], zone: int, start: float, length: float) -> list[Fault]:
     """Between those of them that are in the zone, and the rest."""
     outside = tuple(node for node in nodes if index_of(node) % ZONES != zone)
@@ -122,6 +167,7 @@ SIZES = {
         replaced=0,
         losses_until_s=3600,
     ),
+    "many": many_hosts(144),
     "full": FULL,
     "medium": replace(
         FULL,

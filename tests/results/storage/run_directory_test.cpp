@@ -25,6 +25,25 @@ TEST(RunDirectory, KeepsSettingsPlansLogAndWriteOffsForALaterReader) {
   EXPECT_THAT(run.written_off(), testing::ElementsAre(0, 1));
 }
 
+TEST(RunDirectory, ARunOfEachEarlierReleaseSurvivesItsUpgrade) {
+  for (const char* name : {"0.2.0/written-off", "0.3.0/absences", "0.4.0/absences",
+                           "0.5.0/absences", "0.6.0/absences"}) {
+    SCOPED_TRACE(name);
+    const TemporaryDirectory directory;
+    const Path copy = directory.path() / "run";
+    std::filesystem::copy(Path(LAYERCAST_EXAMPLES) / "../tests/compat" / name, copy);
+    const std::string settings = read_file(copy / "run.json");
+    RunDirectory before = RunDirectory::open(copy);
+    const auto contents = [](const RunDirectory& run) {
+      return std::tuple(run.log().events.size(), run.written_off(), run.verified_plans());
+    };
+    const auto had = contents(before);
+    before.upgrade();
+    EXPECT_NE(read_file(copy / "run.json"), settings);
+    EXPECT_EQ(contents(RunDirectory::open(copy)), had);
+  }
+}
+
 TEST(RunDirectory, ASegmentKeepsItsFirstPlan) {
   StoredRun stored;
   Plan second = stored.plan(0);

@@ -101,9 +101,12 @@ std::optional<ReadBack> read_back(const RunDirectory& run) {
 bool lacks_nothing(const RunDirectory& run) {
   const ReadBack found = read_reports(run);
   const ReportStore reports(run.outcomes_file(), ReportStore::Access::kReadOnly);
+  const std::set<std::uint32_t> written_off = run.written_off();
+  const auto may_have_given_more = [&](std::uint32_t host) {
+    return found.hosts_owing.contains(host) && !written_off.contains(host);
+  };
   return found.reaches_the_end && found.has_a_towers_last_word &&
-         (std::ranges::includes(run.written_off(), found.hosts_owing) ||
-          only_lost_hosts_owe(reports, run.settings()));
+         std::ranges::none_of(hosts_awaited(reports, run.settings()), may_have_given_more);
 }
 
 // See kEveryHost.
@@ -318,7 +321,7 @@ Copy Collection::await_reports(Instant due, const StopRequest& stop, const Progr
     if (copy.whole && !awaits_evidence()) break;
     if (acknowledged && !owed.empty() && now >= next_inquiry) {
       if (has_last_word_of_a_tower(*reports, run_.settings()) && !awaits_evidence() &&
-          only_lost_hosts_owe(*reports, run_.settings())) {
+          hosts_awaited(*reports, run_.settings()).empty()) {
         break;
       }
       next_inquiry = BootClock::now() + kUsualWait;

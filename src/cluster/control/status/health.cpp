@@ -43,6 +43,14 @@ std::string why_crowded(StoreClient& store) {
   return {};
 }
 
+// A run needs none of the older plans, for which a member that takes requests may still wait.
+bool could_serve_a_run(const NodeState& state) {
+  const bool only_lacks_older_plans = state.node.role == RoleKind::kStore && state.reachable &&
+                                      !state.is_misled && state.status.ready &&
+                                      state.status.is_deaf;
+  return trouble_of(state).empty() || only_lacks_older_plans;
+}
+
 }  // namespace
 
 std::vector<std::string> obstacles_among(std::span<const NodeState> nodes,
@@ -53,7 +61,7 @@ std::vector<std::string> obstacles_among(std::span<const NodeState> nodes,
   if (stranger != nodes.end()) obstacles.push_back(stranger->conflict);
   const auto require = [&](RoleKind role, std::uint32_t needed) {
     const auto ready = std::ranges::count_if(nodes, [&](const NodeState& state) {
-      return state.node.role == role && trouble_of(state).empty();
+      return state.node.role == role && could_serve_a_run(state);
     });
     if (ready >= needed) return;
     obstacles.push_back(

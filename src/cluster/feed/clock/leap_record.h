@@ -39,6 +39,9 @@ class LeapRecord {
   const std::optional<Lapse>& lapse() const { return lapse_; }
   // The same, if a peer was behind along with this node, and so may have confirmed its clock.
   std::optional<Behind> behind_with_a_peer() const;
+  // A peer that never leapt had agreed with the clock before that leap. Otherwise it may have been
+  // behind from its first answer on.
+  bool was_ever_right() const { return vouched_for() != Duration::min(); }
 
  private:
   struct Agreements {

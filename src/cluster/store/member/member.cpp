@@ -63,7 +63,7 @@ class Member : public Role {
     const KnownRun& run = time_witness_.run();
     const std::optional<RunOnAir> on_air = run.on_air(BootClock::now());
     return {.run = on_air ? run.id() : 0,
-            .ready = serving_,
+            .ready = takes_requests_,
             .obstacle = obstacle_,
             .trouble = waits ? "it waits for the other members" : obstacle_,
             .is_deaf = waits,
@@ -196,7 +196,7 @@ class Member : public Role {
   }
 
   void sync(const Digests& records, const LedgerService::Reply& reply) {
-    if (records.empty()) return reply(status().trouble.empty());  // See LedgerWatch.
+    if (records.empty()) return reply(status().ready && obstacle_.empty());  // See LedgerWatch.
     if (lends_) return reply(false);
     if (me_.phase < Phase::kFilling && me_.phase != Phase::kBootstrapping) return reply(false);
     submit([this, records] { return replica_->sync(records) ? Headway::kSome : Headway::kNone; },
@@ -367,7 +367,8 @@ class Member : public Role {
 
   void set_serving(bool serving, bool while_filling = false) {
     serving_ = serving;
-    serving_gauge_.Set(serving || while_filling ? 1 : 0);
+    takes_requests_ = serving || while_filling;
+    serving_gauge_.Set(takes_requests_ ? 1 : 0);
     if (!serving) return;
     if (me_.phase != Phase::kVoting) spdlog::info("voting");
     me_.phase = Phase::kVoting;
@@ -389,6 +390,7 @@ class Member : public Role {
   MemberState me_;
   std::optional<EtcdProcess> etcd_;
   bool serving_ = false;
+  bool takes_requests_ = false;  // Also while older plans are still to be filled in.
   bool busy_ = false;
   Instant due_;
   Duration unwell_for_{};

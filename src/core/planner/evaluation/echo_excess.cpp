@@ -52,7 +52,8 @@ EchoExcess::EchoExcess(std::span<const WeightedPhone> phones)
   }
 }
 
-std::span<const double> EchoExcess::by_count(const UsedSlots& slots, std::uint8_t mode) {
+std::span<const double> EchoExcess::by_count(const UsedSlots& slots, std::uint8_t mode,
+                                             std::vector<double> left) {
   constexpr double kAlikeSpans = 0.05;
   if (!has_fading() || slots.size() < 2) return {};
   const std::optional<Fading> slowed = slowed_for_echoes(fading_, slots.ms);
@@ -60,7 +61,7 @@ std::span<const double> EchoExcess::by_count(const UsedSlots& slots, std::uint8_
   const auto [found, is_new] =
       known_.try_emplace({mode, slots.size(), slowed ? slowed->doppler_hz : 0, span});
   if (is_new) {
-    found->second = of_even_fades(slots, mode);
+    found->second = of_even_fades(slots, mode, std::move(left));
     if (slowed) add_echoes(slots, mode, *slowed, found->second);
   }
   return found->second;
@@ -79,7 +80,8 @@ double EchoExcess::of(const UsedSlots& slots, std::span<const PlacedLayer> layer
   return std::min(sum, 1.0);
 }
 
-std::vector<double> EchoExcess::of_even_fades(const UsedSlots& slots, std::uint8_t mode) const {
+std::vector<double> EchoExcess::of_even_fades(const UsedSlots& slots, std::uint8_t mode,
+                                              std::vector<double> left) const {
   const std::vector<double> thresholds_db = worst_.loss->radio.value_or(RadioLink()).thresholds_db;
   const double threshold_db = thresholds_db[std::min<std::size_t>(mode, thresholds_db.size() - 1)];
   const EvenFades fades(slots.ms);
@@ -92,7 +94,7 @@ std::vector<double> EchoExcess::of_even_fades(const UsedSlots& slots, std::uint8
   // The phone's other losses use up spare packets.
   PhoneChannel others(worst_, mode);
   others.radio.reset();
-  const std::vector<double> left = exact_counts(others, slots, true);
+  if (left.empty()) left = exact_counts(others, slots, true);
   std::vector<double> excess(slots.size());
   for (std::size_t count = 1; count < left.size(); ++count) {
     for (std::size_t spare = 0; left[count] > 0 && spare < std::min(count, by_spare.size());

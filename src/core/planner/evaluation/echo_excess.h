@@ -23,12 +23,16 @@ class EchoExcess {
   bool has_fading() const { return !levels_.empty(); }
 
   // For each count below that of the slots, of the chance to hear no more. Empty if there is none.
-  std::span<const double> by_count(const UsedSlots& slots, std::uint8_t mode);
+  // `left` may estimate the chance of each count under the phone's other losses alone. Without it
+  // they are counted exactly, which in bursts takes time by the square of the slots.
+  std::span<const double> by_count(const UsedSlots& slots, std::uint8_t mode,
+                                   std::vector<double> left = {});
   // Of the chance that any of the layers fails.
   double of(const UsedSlots& slots, std::span<const PlacedLayer> layers);
 
  private:
-  std::vector<double> of_even_fades(const UsedSlots& slots, std::uint8_t mode) const;
+  std::vector<double> of_even_fades(const UsedSlots& slots, std::uint8_t mode,
+                                    std::vector<double> left) const;
   void add_echoes(const UsedSlots& slots, std::uint8_t mode, const Fading& slowed,
                   std::span<double> excess) const;
 

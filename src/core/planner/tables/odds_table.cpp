@@ -95,6 +95,17 @@ std::vector<double> counts_over_drift(const UsedSlots& slots, PhoneModel phone, 
   return mean;
 }
 
+// The same under all but the seat's link. Empty where the recursion is quick enough.
+std::vector<double> sampled_without_radio(const UsedSlots& slots, Lane lane, std::uint8_t mode) {
+  constexpr std::uint32_t kMostCounted = 16'384;
+  if (slots.size() <= kMostCounted) return {};
+  LossModel others = *lane.phone.loss;
+  others.radio.reset();
+  lane.phone.loss = &others;
+  if (PhoneChannel(lane.phone, mode).is_memoryless()) return {};
+  return sampled_counts(slots, lane, mode);
+}
+
 // `fewer` has the chance of hearing fewer than each count, up to N + 1.
 double failure_of(const LayerCode& code, std::uint32_t sources, std::span<const double> fewer) {
   const std::uint32_t packets = fewer.size() - 2;
@@ -207,9 +218,11 @@ OddsTable::Column OddsTable::work_out(std::size_t layer, std::uint8_t mode,
     std::vector<double> counts = exact_counts({lane.phone, mode}, slots);
     if (counts.empty()) counts = counts_over_drift(slots, lane.phone, mode);
     if (counts.empty()) counts = sampled_counts(slots, lane, mode);
-    EchoExcess excess(std::array{WeightedPhone{lane.phone}});
-    by_lane[index] =
-        log_hazards_of(problem_.plain_code(layer), std::move(counts), excess.by_count(slots, mode));
+    EchoExcess echoes(std::array{WeightedPhone{lane.phone}});
+    std::span<const double> excess;
+    if (echoes.has_fading())
+      excess = echoes.by_count(slots, mode, sampled_without_radio(slots, lane, mode));
+    by_lane[index] = log_hazards_of(problem_.plain_code(layer), std::move(counts), excess);
   });
   Column column((packets + 2) * quads(), Quad{} + kNeverFails);
   for (std::size_t index = 0; index < lanes_.size(); ++index) {

@@ -19,7 +19,11 @@ static auto names_of_counts(const Table& table, const TraceOptions& options) {
   for (const char* count : {"sent", "lost", "received"}) {
     if (options.counts.empty() && table.find(count)) names[count] = count;
   }
-  const bool is_whole = !options.counts.empty() || names.size() == table.unread.size();
+  const auto is_named = [&](std::optional<std::size_t> column) {
+    return std::ranges::any_of(
+        names, [&](const auto& named) { return table.find(named.second) == column; });
+  };
+  const bool is_whole = !options.counts.empty() || std::ranges::all_of(table.unread, is_named);
   if (options.column) names = {{"lost", *options.column}};
   for (const auto& [count, name] : names) {
     if (auto at = table.find(name);
@@ -32,11 +36,8 @@ static auto names_of_counts(const Table& table, const TraceOptions& options) {
   };
   if (names.size() == 2 && !std::ranges::all_of(names, is_own)) {
     for (const char* count : {"sent", "lost", "received"}) {
-      const auto is_taken = [&](const auto& named) {
-        return table.find(named.second) == table.find(count);
-      };
       if (table.find(count) && std::ranges::count(table.unread, table.find(count)) > 0 &&
-          std::ranges::none_of(names, is_taken))
+          !is_named(table.find(count)))
         names.try_emplace(count, count);
     }
   }

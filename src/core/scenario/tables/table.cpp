@@ -33,6 +33,7 @@ Table::Table(const TableFile& source, std::span<const std::string> names)
   text = without_byte_order_mark(text);
   const std::size_t last = text.find_last_not_of(" \r\n");
   if (text.starts_with('[') && text.find(']') == last) text = text.substr(1, last - 1);
+  text_ = text;
   heading_line_ = find_heading_line(text.substr(0, kSampleBytes), names);
   if (heading_line_ && heading_line_->rival > 0) {
     refuse(
@@ -271,6 +272,7 @@ void Table::take_headings() {
       remarks.append(cell(row, 0, kMaxTableColumns)) += '\n';
   }
   if (headed) {
+    headings_at_ = rows[top].line;
     heading_fields_ = rows[top].fields;
     std::erase_if(comments_, [&](const auto& comment) { return comment.first < rows[top].line; });
   }
@@ -410,6 +412,7 @@ std::size_t Table::read(std::string_view name) {
   if (!column) ask(in_quotes(name) + " must name one column", "Give its heading, or its number.");
   if (!rows.empty()) {
     check_widths(*column, !is_same_name(headings[*column], name));
+    check_blanks(*column);
     check_titles(*column);
     check_comments(*column);
   }

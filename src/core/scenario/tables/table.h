@@ -38,7 +38,7 @@ struct Table {
     bool is_outage = false;          // Of a row that was left out.
   };
 
-  // A row or comment that has one of the `names` holds the headings.
+  // A row or comment that has one of the `names` holds the headings. The text must outlive it.
   Table(const TableFile& source, std::span<const std::string> names);
 
   // Makes headings of the first row of values.
@@ -103,9 +103,12 @@ struct Table {
   bool numbers_its_rows() const;
   // Each refuses a line that may hold a value of the column elsewhere than it would be read.
   void check_widths(std::size_t column, bool is_by_number) const;
+  void check_blanks(std::size_t column) const;
   void check_titles(std::size_t column) const;
   void check_comments(std::size_t column) const;
 
+  std::string_view text_;
+  std::uint32_t headings_at_ = 0;  // Their line.
   std::uint32_t heading_fields_ = 0;
   std::vector<Row> doubtful_titles_;  // Above headings that the user did not name.
   std::vector<std::pair<std::uint32_t, std::string>> comments_;  // Below the headings, by line.

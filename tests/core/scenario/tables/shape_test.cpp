@@ -73,6 +73,44 @@ TEST(TableShape, NoCellIsReadFromItsNeighboursColumn) {
   EXPECT_EQ(seats("Seat,SINR,Remark\n1,5.5,wet\n2,4.5\n"), "[5.5, 4.5]");
 }
 
+TEST(TableShape, ANameWithABlankHidesNoEmptyCell) {
+  for (const char* text : {
+           "Seat    SINR  CQI\nNorth   12.5  9\nEast 2  3.5\n",
+           "Seat    SINR  CQI\nSüd     12.5  9\nEast 2        4\n",
+           "Seat   SINR Note\n\nEast 2 3.5\nEast 3 12.5\n",
+           "  Seat  SINR  CQI\r\n North  12.5    9\r\nEast 2   3.5     \r\n",
+           "# Seat  SINR  CQI\nNorth   12.5  9\nEast 2  3.5\n",
+           "# Seat   SINR CQI\nNorth  12.5 9\nEast 2 3.5\n",
+       }) {
+    for (const char* column : {"SINR", "2"})
+      EXPECT_THAT(seats(text, column), HasSubstr("line 3: \"East 2\" may be two cells")) << text;
+  }
+}
+
+TEST(TableShape, BlanksWithOneReadingAreRead) {
+  for (const char* text : {
+           "Seat SINR CQI\nNorth 12.5 9\nEast 2 3\n",
+           "Seat SINR CQI\nNorth 12.5 9 \nEast 2 3 \n",
+           "Seat SINR CQI\nNorth 12.5 9 \nEast 2 3\n",
+           "Seat  SINR CQI\nEast  12.5 9\nNorth 2    3 \n",
+           "Seat_and_block  SINR  CQI\nNorth 12.5 9\nEast 2 3\n",
+           "Seat      SINR  CQI\nNorth     12.5  9\n\"East 2\"  2     -\n",
+           "Seat      SINR  CQI\nNorth     12.5  9\nEast  2  3\n",
+           "Seat SINR Note\nNorth 12.5 wet\n\"East\" 2 3.5 \n",
+       })
+    EXPECT_EQ(seats(text), "[12.5, 2]") << text;
+}
+
+TEST(TableShape, AFullLogIsRead) {
+  for (const char* text : {
+           "iface SINR rssi\nwlan0 12  -80\nwlan0 2 -100\n",
+           "tech SINR CQI\nLTE 12 9 \nLTE 2 3\n",
+           "technology SINR rssi\nNR-NSA 12     -100\nLTE 2     -100\n",
+           "tech SINR cell\nLTE 12 A4DF\nLTE 2 4021\n",
+       })
+    EXPECT_EQ(seats(text), "[12, 2]") << text;
+}
+
 TEST(TableShape, NoRowPassesForAComment) {
   EXPECT_THAT(seats("Seat,SINR\nA1,9.5\n#20,1.5\n"), HasSubstr("line 3: may be a comment"));
   EXPECT_EQ(seats("Seat,SINR\nA1,9.5\n\"#20\",1.5\n# the end\n"), "[9.5, 1.5]");

@@ -1,0 +1,25 @@
+# V357: With long blocks, collectors that restart one by one prove no cut
+
+Status: open
+Found by: an independent tester, a model, and repeated by another.
+
+## How it showed
+
+While a block with a spread of 9.5 s left, each collector was down for 1 s in turn. Then a host was cut off. Its phones stayed present in that segment, so any miss of theirs is `in_doubt`.
+If one collector is spared, they are `cut_off`.
+
+## Cause
+
+A tower's record names only the collectors that answered it for as long as the whole block left. So does a host's batch.
+
+## Fix
+
+None was built. A cut needs a collector only for the slots that the host lacked, so records would have to say from which slot on each one answered.
+
+## Cost
+
+None.
+
+## Test
+
+Case V357, which is expected to fail.

@@ -1,0 +1,46 @@
+"""A host that is slow to resume as the run ends is not `down`."""
+
+import signal
+import time
+
+from cases.harness.case import CONTROL, TMP, conclude, write
+from cases.harness.cluster import FOUR_PHONES, TOWERS, small_cluster
+from cases.harness.shim import preloading
+from cases.marks import fault_case
+
+# As on busy cores, the process gets no further for a while once it has started.
+SLOW_START = f"""
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+size_t fwrite(const void* text, size_t size, size_t count, FILE* file) {{
+  const int starts = memmem(text, size * count, "] started", 9) != 0;
+  while (starts && access("{TMP}/slow", F_OK) == 0) usleep(10000);
+  return fwrite_unlocked(text, size, count, file);
+}}
+"""
+
+
+@fault_case("V371", cores=1)
+def test_a_start_that_outlasts_the_run_is_not_kept():
+    """Host 2 starts again at 2.5 s and links up at 8 s, to the collectors first.
+
+    With --control, the run is then still on air.
+    """
+    slowly = preloading(SLOW_START)
+    cluster = small_cluster(2, FOUR_PHONES).start().serving()
+    run = cluster.run("match", f"--segments={12 if CONTROL else 7}").on_air()
+    run.at(2.5)
+    cluster.kill("host-2")
+    slow = write("slow", "")
+    cluster.start("host-2", prefix=slowly)
+    run.at(8)
+    cluster.signal(signal.SIGSTOP, *TOWERS, "host-1")
+    slow.unlink()
+    time.sleep(1)
+    cluster.signal(signal.SIGCONT, *TOWERS, "host-1")
+    first = run.result()["verdict"]
+    time.sleep(3)
+    later = cluster.fetch("match", "--wait=2").json
+    conclude(first != "kept", f"`run` says {first}, a fetch {later['verdict']}: {later['reasons']}")
