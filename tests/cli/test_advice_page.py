@@ -43,14 +43,16 @@ class Follower:
     def __init__(self, layercast: Program, browser: Browser, directory: Path) -> None:
         self.layercast, self.browser, self.directory = layercast, browser, directory
 
-    def advised(self, scenario: str, *options: str) -> list[str]:
-        """The words to paste, from the page of a run that broke, or `advise` on a slow machine."""
+    def advised(self, scenario: str, *options: str, is_long: bool = False) -> list[str]:
+        """The words to paste, from the page of a run that broke. A long search may outlast what the
+        page gives it on a slow machine, and they then come from `advise`.
+        """
         self.command = ("simulate", write_scenario(self.directory, scenario), *options)
         done = self.layercast(*self.command, "--out", self.directory / "a", "--json", status=1)
         self.broken = json.loads(done.stdout)
         self.browser.open(self.directory / "a/report.html", PHONE)
         assert self.browser.clipped() == []
-        if "the search for advice was given up" in done.stderr:
+        if is_long and "the search for advice was given up" in done.stderr:
             advice = json.loads(self.layercast("advise", self.directory / "a").stdout)
             return [word for setting in advice["settings"] for word in ("--set", setting)]
         return shlex.split(self.browser.text(".finding pre").replace("\\\n", ""))
@@ -94,7 +96,8 @@ def test_it_offers_to_plan_the_event(follower: Follower) -> None:
 )
 def test_it_holds_through_any_kind_of_event(follower: Follower, scenario: str) -> None:
     (follower.directory / "trace.txt").write_text("1\n1\n1\n0\n0\n1\n0\n1\n0\n0\n0\n" * 3000)
-    assert follower.replayed(follower.advised(scenario, *CROWD))["verdict"] == "kept"
+    words = follower.advised(scenario, *CROWD, is_long=TRACE in scenario)
+    assert follower.replayed(words)["verdict"] == "kept"
 
 
 def test_one_advice_answers_a_small_budget_and_an_event(

@@ -175,14 +175,13 @@ def test_five_hundred_receivers_a_core_fit_or_are_refused():
 
 @fault_case("W3", cores=6)
 def test_an_accepted_run_of_four_phones_stays_on_air():
-    """A local run that is accepted, with no fault and four phones, must stay on air."""
+    """A local run that is accepted, with no fault and four phones, must stay on air. A dear code's
+    block grows until it is refused, so the load follows the machine's speed.
+    """
     venue = write(
         "venue.toml",
         """
-budget = 50000
 segments = 12
-[video]
-layer_kbps = [80000]
 [[group]]
 name = "stands"
 phones = 4
@@ -191,9 +190,10 @@ loss = [0.01, 0.05]
 """,
     )
 
-    def rehearse(*changes):
+    def rehearse(budget, *changes):
         """The outcomes that were off air, or None if the run was refused."""
-        done = call("run", venue, "--out", new_directory(), "--wait", 20, "--json", *changes)
+        block = sets(f"video.layer_kbps=[{budget * 8 // 5}]", *changes, budget=budget)
+        done = call("run", venue, "--out", new_directory(), "--wait", 20, "--json", *block)
         for line in done.stderr.splitlines():
             if line.startswith(("Off air", "layercast:")):
                 print("  " + line)
@@ -203,13 +203,16 @@ loss = [0.01, 0.05]
         print(f"  {verdict['verdict']}: {verdict['causes']}")
         return verdict["causes"].get("off_air", 0)
 
+    # Each takes about twice as long to encode as the one before.
+    for budget in (25_000, 35_000, 50_000):
+        print(f"{budget} slots, with scheme = systematic:")
+        off_air = rehearse(budget, "coding.scheme=systematic")
+        if off_air != 0:
+            break
     print("control, with the planner's code:")
-    if rehearse() != 0:
-        finish(UNSURE, "this machine does not carry the control")
-    print("with scheme = systematic:")
-    off_air = rehearse(*sets("coding.scheme=systematic"))
-    finish(
-        int(bool(off_air)),
+    need(rehearse(budget) == 0, "this machine does not carry the control")
+    conclude(
+        not off_air,
         "refused" if off_air is None else f"accepted, and {off_air} of 48 outcomes were off air",
     )
 
