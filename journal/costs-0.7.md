@@ -70,3 +70,17 @@ Three alternating runs of each commit, on 32 cores of an AMD EPYC. Other tenants
 | The crowd of `run kestrel-arena.toml --fit`, in thousands | 320, 290, 380 | 310, 360, 370 |
 
 Those runs of 8 segments missed nothing.
+
+## Again at 66e16efe
+
+Three alternating runs of each commit, on 32 cores of an AMD EPYC that ran nothing else. CPU is user and system time together.
+
+| | c1d3c1c7 | 66e16efe |
+|---|---|---|
+| CPU to plan `kestrel-arena.toml` | 3.3, 3.5, 3.7 s | 3.8, 3.9, 4.3 s |
+| `tight-cell.toml` | 1.8, 1.9, 2.1 s | 2.0, 2.1, 2.2 s |
+| `full-match.toml` | 9.7, 10.8, 10.5 s | 15.6, 14.5, 15.2 s |
+| `three-cameras.toml` | 22.5, 23.1, 24.1 s | 32.1, 29.0, 33.0 s |
+| The crowd of `run kestrel-arena.toml --fit`, in thousands | 380, 400, 380 | 370, 410, 360 |
+
+Those runs of 8 segments were `kept`, and missed nothing.
