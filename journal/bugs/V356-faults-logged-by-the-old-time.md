@@ -1,6 +1,6 @@
 # V356: After the operator and both towers freeze together, faults are logged late
 
-Status: open
+Status: fixed
 Found by: an independent tester, a model, and repeated by another.
 
 ## How it showed
@@ -9,17 +9,22 @@ All three froze with their clocks for 4 s. The scenario's kill at 9 s left its h
 
 ## Cause
 
-The keepers of the time outvote the hosts, so run time loses the freeze. A supervisor keeps the time that it was told before air, and takes an order from behind that for one that was long on its way.
+The keepers of the time outvote the hosts, so run time loses the freeze. A supervisor kept the time that it was told before air, and took an order from behind that for one that was long on its way.
 
 ## Fix
 
-None was built. The order looks the same if only the operator froze, and then the supervisor's time is the true one: see [V171](V171-frozen-operator-strikes-late.md).
-Believing the order would bring back that false `kept`. The supervisor would have to ask the towers too, and vote as a host does.
+The order looks the same if only the operator froze, and then the supervisor's time is the true one. So believing the order would bring back the false `kept` of [V171](V171-frozen-operator-strikes-late.md).
+
+The supervisor of each node that the scenario strikes now asks the operator for readings, as a host does. The operator gives one only once the towers have agreed to it.
+Only a reading puts the supervisor's clock back, and no further than its upper bound on run time.
 
 ## Cost
 
-None.
+One more link, and a question each second, for each such node.
+
+A fault that strikes within about a second of the thaw comes before the first reading, and is logged by the old time. The hosts go by that time too, for 4 s.
+A host that is killed later in those seconds is logged by the new time, although it had played further.
 
 ## Test
 
-Case V356, which is expected to fail.
+Case V356, and `OrderClockTest`. The case's kill was moved from 9 s to 12 s: the hosts seal up to segment 8 before they go back, so a second's delay could have left it no `down` to compare with.

@@ -1,7 +1,6 @@
 """The bugs that are open. Their tests are expected to fail."""
 
 OPEN = {
-    "V356",
     "V357",
     "V204",
     "KA15",

@@ -122,12 +122,12 @@ def test_a_crash_counts_although_the_operator_has_only_just_thawed():
 @fault_case("V356")
 def test_a_fault_is_logged_beside_its_absence_after_all_keepers_of_the_time_froze():
     """The operator and both towers freeze with their clocks for 4 s, so the hosts go back to their
-    time. The scenario then kills a host.
+    time. The scenario then kills a host, well after the 9 segments that it had sealed by its own.
 
     With --control, the clocks go on meanwhile.
     """
     frozen = preloading(ALL_CLOCKS)
-    scenario = "segments = 14\n" + STAND + fault(9, "kill", "host-1", 1)
+    scenario = "segments = 17\n" + STAND + fault(12, "kill", "host-1", 1)
     options = ["--receivers-per-host=1", "--phones=40", "--wait=10"]
     cluster = Cluster(2, scenario, options, prefix=lambda name: frozen if name in TOWERS else ())
     run = cluster.start().serving().run("run", prefix=frozen).on_air()

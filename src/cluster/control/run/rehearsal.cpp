@@ -76,7 +76,13 @@ class Rehearsal {
         local_hosts_(supervised ? nullptr
                                 : std::make_unique<RollLinks>(network_, cluster.layout())),
         monitor_(network_, layout_,
-                 [this](const NodeState& before, const NodeState& after) { saw(before, after); }) {}
+                 [this](const NodeState& before, const NodeState& after) { saw(before, after); }) {
+    for (const Node& node : layout_.nodes) {
+      if (!supervised || std::ranges::count(scenario_.faults, node.name(), &Fault::node) == 0)
+        continue;
+      timekeeper_.serve(network_.dial(node, kTimeService, {}, Port::kSupervisor));
+    }
+  }
 
   Loop& loop() { return loop_; }
   Network& network() { return network_; }

@@ -30,12 +30,13 @@ Duration bounded(double seconds) { return from_seconds(std::min(seconds, kLonges
 }  // namespace
 
 FaultOrders::FaultOrders(Loop& loop, Network& network, const Layout& layout, const Node& self,
-                         SupervisedNode& node)
+                         SupervisedNode& node, OrderClock& clock)
     : loop_(loop),
       network_(network),
       layout_(layout),
       self_(self),
       node_(node),
+      clock_(clock),
       recorder_(loop, network, layout, [this](const FaultRecord& /*record*/) { tell_state(); }) {}
 
 void FaultOrders::serve(std::shared_ptr<Link> link) {
@@ -62,7 +63,6 @@ void FaultOrders::obey(const std::weak_ptr<Link>& sender, std::string_view messa
   if (order.serial() < serial_) return;
   owner_ = sender;
   if (std::exchange(serial_, order.serial()) < order.serial()) {
-    clock_.reset();
     is_stopped_ = false;
     // The earlier run's towers may not hear of this one, and play on.
     if (node_.is_struck()) {
@@ -72,11 +72,9 @@ void FaultOrders::obey(const std::weak_ptr<Link>& sender, std::string_view messa
   }
   is_stopped_ = is_stopped_ || order.stops();
   if (order.run() == 0 || is_stopped_) return;
-  // An order may have been long on its way, which an earlier one then shows.
   const Instant now = BootClock::now();
   const Duration sent_at(order.sent_at_ns());
-  const Duration time = clock_ ? std::max(sent_at, clock_->at_least(now)) : sent_at;
-  clock_ = RunClock{now - time, now - time, now};
+  const Duration time = clock_.date(order.run(), sent_at, now);
   const Duration on_its_way = time - sent_at;
   if (!is_fault(order) || on_its_way >= bounded(order.seconds_on_air())) return;
   if (recorder_.run() != order.run()) {

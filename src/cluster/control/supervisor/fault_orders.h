@@ -14,8 +14,8 @@
 
 #include "cluster/control/registry/follower.h"
 #include "cluster/control/supervisor/fault_recorder.h"
+#include "cluster/control/supervisor/order_clock.h"
 #include "cluster/control/supervisor/supervised_node.h"
-#include "cluster/feed/clock/run_clock.h"
 
 namespace layercast::inline control {
 
@@ -25,7 +25,7 @@ class FaultOrders {
  public:
   // Keeps references to all of these.
   FaultOrders(Loop& loop, Network& network, const Layout& layout, const Node& self,
-              SupervisedNode& node);
+              SupervisedNode& node, OrderClock& clock);
 
   // An operator's link, which brings FaultOrders and is told each SupervisorState.
   void serve(std::shared_ptr<Link> link);
@@ -44,13 +44,13 @@ class FaultOrders {
   const Layout& layout_;
   const Node& self_;
   SupervisedNode& node_;
+  OrderClock& clock_;
   std::uint64_t serial_ = 0;
-  bool is_stopped_ = false;        // `stop` has claimed that serial.
-  std::optional<RunClock> clock_;  // That run's. Only its lower bound is known.
-  std::weak_ptr<Link> owner_;      // That run's operator.
-  std::weak_ptr<Link> suitor_;     // The last run that asked with no serial...
-  std::weak_ptr<Link> stopper_;    // ...and the last `stop`.
-  Instant last_deadline_;          // Of the last fault's run.
+  bool is_stopped_ = false;      // `stop` has claimed that serial.
+  std::weak_ptr<Link> owner_;    // That run's operator.
+  std::weak_ptr<Link> suitor_;   // The last run that asked with no serial...
+  std::weak_ptr<Link> stopper_;  // ...and the last `stop`.
+  Instant last_deadline_;        // Of the last fault's run.
   std::optional<RegistryFollower> follower_;
   std::optional<Courier> confession_;
   bool has_lifted_ = false;  // A fault of that run.

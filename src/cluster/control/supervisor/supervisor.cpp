@@ -14,6 +14,7 @@
 #include "cluster/control/supervisor/fault_orders.h"
 #include "cluster/control/supervisor/host_ward.h"
 #include "cluster/control/supervisor/supervised_node.h"
+#include "cluster/feed/protocol/message.h"
 #include "os/companion.h"
 #include "os/fatal_signals.h"
 #include "os/programs.h"
@@ -122,7 +123,11 @@ ExitStatus supervise_node(NodeRequest request) {
   const Subscription endings = loop.on_signal(SIGCHLD, collect_endings);
   loop.post(collect_endings);
 
-  FaultOrders orders(loop, network, cluster.layout(), self, node);
+  OrderClock clock(loop);
+  const Subscription readings = network.serve(kTimeService, [&](std::unique_ptr<Link> link) {
+    if (link->peer() == kOperator) clock.serve(std::move(link));
+  });
+  FaultOrders orders(loop, network, cluster.layout(), self, node, clock);
   const Subscription service = network.serve(kService, [&](std::unique_ptr<Link> link) {
     if (link->peer() == kOperator) orders.serve(std::move(link));
   });

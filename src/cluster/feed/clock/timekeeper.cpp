@@ -19,14 +19,17 @@ Timekeeper::Timekeeper(Loop& loop, Network& network, const Layout& layout, RunId
     : loop_(loop), run_(run) {
   for (const Node& node : layout.nodes) {
     if (node.role != RoleKind::kTower && node.role != RoleKind::kHost) continue;
-    const std::size_t number = nodes_.size();
-    if (node.role == RoleKind::kTower) towers_.insert(number);
-    Link& link = *nodes_.emplace_back(network.dial(node, kTimeService, {}));
-    link.set_handlers(
-        {.opened = [this, &link] { offer_time(link); },
-         .received = [this, number](std::string_view bytes) { receive(number, bytes); },
-         .closed = [this, number] { readings_.forget(number); }});
+    if (node.role == RoleKind::kTower) towers_.insert(nodes_.size());
+    serve(network.dial(node, kTimeService, {}));
   }
+}
+
+void Timekeeper::serve(std::unique_ptr<Link> dialled) {
+  const std::size_t number = nodes_.size();
+  Link& link = *nodes_.emplace_back(std::move(dialled));
+  link.set_handlers({.opened = [this, &link] { offer_time(link); },
+                     .received = [this, number](std::string_view bytes) { receive(number, bytes); },
+                     .closed = [this, number] { readings_.forget(number); }});
 }
 
 void Timekeeper::start_at(Instant start, std::function<void(Instant)> corrected) {

@@ -27,6 +27,9 @@ class Timekeeper {
   Timekeeper(const Timekeeper&) = delete;
   Timekeeper& operator=(const Timekeeper&) = delete;
 
+  // It answers on this link too, which was dialled for kTimeService.
+  void serve(std::unique_ptr<Link> dialled);
+
   // Run time 0 is this instant. Call it once. If the towers show that this machine has stood still
   // with its clock, it takes their time, and tells `corrected` the new instant.
   void start_at(
