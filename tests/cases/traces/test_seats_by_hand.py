@@ -43,11 +43,11 @@ def test_ditto_marks_swallow_no_seat():
     sum_up()
 
 
-def judge_east_20(*tables):
-    """The seat "East 20" has 1.5 dB, and no last cell. The control writes that out."""
+def judge_east_20(*tables, written_out='"East 20" 1.5 -'):
+    """The second seat has 1.5 dB, and an empty cell. The control writes that row out."""
     right = plan(["SINR", 21.5, 1.5])["min_budget"]
     for lines in tables:
-        answer = plan([*lines[:2], '"East 20" 1.5 -'] if CONTROL else lines)
+        answer = plan([*lines[:2], written_out] if CONTROL else lines)
         judge(str(lines), answer, lambda found: found["min_budget"], right, not CONTROL)
     sum_up()
 
@@ -55,6 +55,26 @@ def judge_east_20(*tables):
 @case("V320")
 def test_a_name_with_a_blank_hides_no_empty_cell():
     judge_east_20(["seat     SINR  CQI", "North    21.5  14", "East 20  1.5"])
+
+
+@case("V400")
+def test_an_empty_cell_before_the_reading_shifts_no_column():
+    judge_east_20(
+        [
+            "seat   row  SINR  CQI  note",
+            "North  3    21.5  14   seated",
+            "East        1.5   20   standing area",
+        ],
+        written_out='East   -    1.5   20   "standing area"',
+    )
+
+
+@case("V401")
+def test_a_cell_of_a_number_and_a_unit_hides_no_empty_cell():
+    judge_east_20(
+        ["band     row  SINR  note", "n78      3    21.5  wet", "700 MHz  20   1.5"],
+        written_out='"700 MHz" 20  1.5   -',
+    )
 
 
 @case("V365")

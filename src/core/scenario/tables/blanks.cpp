@@ -11,6 +11,8 @@ namespace {
 struct Extent {
   std::size_t begin = 0, end = 0;
   bool is_quoted = false;
+
+  bool is_flush_with(const Extent& other) const { return begin == other.begin || end == other.end; }
 };
 
 std::vector<Extent> extents_in(std::string_view line, std::size_t first_byte = 0) {
@@ -51,12 +53,12 @@ class Gutters {
     const auto is_full = [&] {
       return full.size() == width && std::ranges::adjacent_find(full, share) == full.end();
     };
+    if (is_full()) headings_ = full;
     for (auto line = lines.begin(); line != lines.end() && !is_full(); ++line)
       full = extents_in(*line);
     const auto is_flush = [&](std::string_view line) {
-      return std::ranges::any_of(extents_in(line), [&](const Extent& cell) {
-        return cell.begin == full[column].begin || cell.end == full[column].end;
-      });
+      return std::ranges::any_of(
+          extents_in(line), [&](const Extent& cell) { return cell.is_flush_with(full[column]); });
     };
     if (is_padded_ && is_full() && std::ranges::any_of(lines, is_flush)) column_ = full[column];
   }
@@ -64,6 +66,18 @@ class Gutters {
   bool show_the_column() const { return column_.has_value(); }
   bool is_left_of_the_column(const Extent& cell) const {
     return column_ && are_apart(cell, *column_);
+  }
+  // Ragged rows can have such gutters by chance, so the headings must share them.
+  bool is_right_of_the_column(const Extent& cell) const {
+    return column_ && !headings_.empty() && are_apart(*column_, cell);
+  }
+  // Whether each cell is flush with a heading, but for one part of a name.
+  bool align(const std::vector<Extent>& line) const {
+    const auto is_astray = [&](const Extent& cell) {
+      return std::ranges::none_of(headings_,
+                                  [&](const Extent& top) { return cell.is_flush_with(top); });
+    };
+    return std::ranges::count_if(line, is_astray) <= 1;
   }
 
  private:
@@ -83,13 +97,14 @@ class Gutters {
 
   std::string ink_;
   bool is_padded_ = false;
+  std::vector<Extent> headings_;  // If there is a gutter between every two.
   std::optional<Extent> column_;  // In a line with a gutter between every two cells.
 };
 
 }  // namespace
 
 void Table::check_blanks(std::size_t column) const {
-  if (separator_ != ' ' || column == 0) return;
+  if (separator_ != ' ' || headings.size() < 2) return;
   std::vector<std::string_view> lines;  // One for each row.
   std::vector<Extent> top;
   std::string_view rest = text_;
@@ -99,21 +114,25 @@ void Table::check_blanks(std::size_t column) const {
     if (number == rows[lines.size()].line) lines.push_back(line);
   }
   Gutters gutters(top, lines, headings.size(), column);
-  std::vector<bool> may_hold_names(column, true);
+  std::vector<bool> may_hold_names(headings.size(), true);
   if (!gutters.show_the_column()) {
     // A comment's mark may have pushed the headings aside. But ragged rows have gutters by chance.
     gutters = Gutters({}, lines, headings.size(), column);
-    may_hold_names = padded_cells(lines, column);
+    may_hold_names = padded_cells(lines, headings.size());
   }
   if (!gutters.show_the_column()) return;
 
   for (std::size_t row = 0; row < lines.size(); ++row) {
     const std::vector<Extent> own = extents_in(lines[row]);
-    if (own.size() != headings.size() || !gutters.is_left_of_the_column(own[column])) continue;
-    for (std::size_t at = 0; at < column; ++at) {
+    if (own.size() != headings.size()) continue;
+    // A name's blank before the column moves the reading left, and an empty cell moves it right.
+    const bool is_left = gutters.is_left_of_the_column(own[column]);
+    if (!is_left && !gutters.is_right_of_the_column(own[column])) continue;
+    const bool is_aligned = gutters.align(own);
+    for (std::size_t at = is_left ? 0 : column; at < (is_left ? column : own.size() - 1); ++at) {
       const std::string_view word = cell(row, at), next = cell(row, at + 1);
-      if (!may_hold_names[at]) continue;
-      if (own[at].is_quoted || own[at].end + 1 < own[at + 1].begin || !is_word(word)) continue;
+      if (!may_hold_names[at] || own[at].is_quoted || own[at].end + 1 < own[at + 1].begin) continue;
+      if (!is_aligned && !(is_left && is_word(word))) continue;
       refuse(fmt::format("\"{0} {1}\" may be two cells, or one name in a row with an empty cell. "
                          "Put \"{0}\" in quotes, or else the whole name, with a dash for the "
                          "empty cell",

@@ -87,6 +87,17 @@ TEST(TableShape, ANameWithABlankHidesNoEmptyCell) {
   }
 }
 
+TEST(TableShape, AnAlignedRowIsNotShiftedEitherWay) {
+  for (const auto& [text, name] : std::vector<std::pair<std::string, std::string>>{
+           {"Row  SINR  Height  Note\n3    12    25      seated\n     9     25      no seat\n",
+            "no seat"},
+           {"SINR  Row  Note\n12    3    seated\n      2    not measured\n", "not measured"},
+           {"Band     Row  SINR  Note\nn78      3    12    wet\n700 MHz  21   9\n", "700 MHz"},
+           {"Seat  SINR  Row\n   7    12    3\n3 14     9\n", "3 14"},
+       })
+    EXPECT_THAT(seats(text), HasSubstr("line 3: \"" + name + "\" may be two cells")) << text;
+}
+
 TEST(TableShape, BlanksWithOneReadingAreRead) {
   for (const char* text : {
            "Seat SINR CQI\nNorth 12.5 9\nEast 2 3\n",

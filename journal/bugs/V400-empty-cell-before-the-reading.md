@@ -1,0 +1,35 @@
+# V400: An empty cell before the reading shifts an aligned table's columns
+
+Status: fixed
+Found by: a model's test of 11b067f0.
+
+## How it showed
+
+Under `Seat Row SINR Height Note`, a row had no `Row`, and the note `standing area`. Its height was read as 25 dB. The plan had 141 slots for a need of 274.
+
+## Cause
+
+The check of [V320](V320-name-with-a-blank.md) looked only for a reading that had moved left, and never at the first column.
+
+## Fix
+
+A row is refused if the cell that would be read stands in another column on either side, and all its cells but one are flush with a heading.
+
+We generated 2,420 aligned tables with an empty cell and a cell with a blank, and 9,000 full ones, of which 6,000 were ragged.
+
+| Rule | Misread | Full tables refused |
+|---|---|---|
+| V320's | 404 | 21 |
+| Also if the cell read is flush with another heading, or either part of the name is a word | 41 | 33 |
+| Also if all cells but one are flush with a heading | 0 | 28 |
+
+We chose the last. The second is in [a patch](../tables-one-flush-cell.patch). The generator made no centred columns.
+
+## Cost
+
+7 more of the 6,000 ragged tables are refused, since a row of theirs looks shifted by chance. Quotes settle it.
+Tables whose cells are not flush with their headings stay under [V365](V365-empty-cell-that-leaves-no-mark.md).
+
+## Test
+
+`tests/cases`, case V400, and `TableShape.AnAlignedRowIsNotShiftedEitherWay`.
