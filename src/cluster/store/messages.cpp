@@ -92,6 +92,7 @@ std::string serialize(const RunHeader& run) {
   message.set_id(run.id);
   message.set_pieces(run.pieces);
   message.set_blank(run.blank);
+  message.set_release(run.release);
   return message.SerializeAsString();
 }
 
@@ -101,7 +102,7 @@ RunHeader parse_stored_run(std::string_view bytes) {
     throw DamagedFile("the stored run is damaged");
   }
   refuse_newer_format("the stored run", message.format(), kRunFormat);
-  return {message.id(), message.pieces(), message.blank()};
+  return {message.id(), message.pieces(), message.blank(), message.release()};
 }
 
 std::string serialize(const MemberState& state) {

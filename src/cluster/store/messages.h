@@ -20,6 +20,7 @@ struct RunHeader {
   RunId id = 0;
   std::uint32_t pieces = 0;
   bool blank = false;
+  std::string release;
 };
 
 struct LedgerRequest {

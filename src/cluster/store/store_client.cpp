@@ -74,6 +74,7 @@ std::vector<KeptRun> runs_in(const Records& records) {
     const RunHeader header = parse_stored_run(value);
     runs.push_back({header.id, last_number_in(key), header.pieces});
     runs.back().blank = header.blank;
+    runs.back().of_another_release = header.release != LAYERCAST_VERSION;
   }
   return runs;
 }
@@ -148,7 +149,7 @@ bool StoreClient::publish(const RunSettings& settings, Duration limit) {
     return create(settings.serial, {{key, value}}, limit) == Records{{key, value}};
   };
   const std::string text = serialize(settings);
-  RunHeader run{.id = settings.id, .blank = settings.blank};
+  RunHeader run{.id = settings.id, .blank = settings.blank, .release = LAYERCAST_VERSION};
   for (std::size_t offset = 0; offset < text.size(); offset += kPieceBytes) {
     const std::string_view piece = std::string_view(text).substr(offset, kPieceBytes);
     if (!stored(piece_key(settings.serial, run.pieces++), compress(piece))) return false;

@@ -46,6 +46,7 @@ struct KeptRun {
   std::optional<std::size_t> whole_since;
   bool blank = false;  // As in RunSettings.
   bool plans_dropped = false;
+  bool of_another_release = false;
 
   bool operator==(const KeptRun&) const = default;
 };

@@ -150,6 +150,16 @@ TEST_F(StoreClientTest, WholeRunsKeepTheOrderOfTheirNotesWhateverTheClocksSay) {
   EXPECT_EQ(runs()[1].whole_since, 1);
 }
 
+TEST_F(StoreClientTest, TellsTheRunsThatAnotherReleaseBegan) {
+  begin_run(settings_of(3));
+  store.gateway(0).transact(
+      {.puts = {{run_key(1), serialize(RunHeader{.id = 1})},
+                {run_key(2), serialize(RunHeader{.id = 2, .release = "0.6.1"})}}});
+
+  const auto is = [](bool other) { return testing::Field(&KeptRun::of_another_release, other); };
+  EXPECT_THAT(runs(), ElementsAre(is(true), is(true), is(false)));
+}
+
 TEST_F(StoreClientTest, ARunOutlastsItsPlans) {
   const RunSettings first = begin_run(settings_of(1));
   commit(first.serial, proposal(0, 1));

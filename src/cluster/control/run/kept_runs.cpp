@@ -37,6 +37,8 @@ std::vector<KeptRun> fetchable(std::vector<KeptRun> runs) {
 }
 
 std::vector<Deletion> spent(std::vector<KeptRun> runs) {
+  std::erase_if(runs,
+                [](const KeptRun& run) { return run.of_another_release && !is_obsolete(run); });
   std::uint64_t plans = 0;
   for (const KeptRun& run : runs) plans += run.plans;
   std::erase_if(runs, std::not_fn(may_leave_the_store));

@@ -30,7 +30,8 @@ std::vector<KeptRun> fetchable(std::vector<KeptRun> runs);
 
 // What is to go when another run starts: the runs that are not fetchable, and the plans of as many
 // more as the limit demands: the whole ones in their order, the other collected ones, and then
-// those whose plans are saved, each oldest first.
+// those whose plans are saved, each oldest first. The plans of another release stay and do not
+// count, since this one's planner may not give them again.
 std::vector<Deletion> spent(std::vector<KeptRun> runs);
 
 // Throws MachineFailure, naming the runs to fetch, if those that must stay are over the

@@ -132,6 +132,17 @@ TEST(KeptRuns, CollectedRunsMakeRoom) {
   EXPECT_NO_THROW(refuse_if_crowded(runs));
 }
 
+TEST(KeptRuns, AnotherReleasesPlansStayUntilTheRunExpiresAndPushOutNone) {
+  std::vector runs{run(1, kMostEarlierPlans + 1, 1), run(2, kMostEarlierPlans, 0)};
+  runs[0].of_another_release = true;
+  EXPECT_THAT(spent(runs), IsEmpty());
+  EXPECT_NO_THROW(refuse_if_crowded(runs));
+  ++runs[1].plans;
+  EXPECT_THAT(spent(runs), ElementsAre(plans_of(2)));
+  runs[0].whole_since = kWholeRunsKept;
+  EXPECT_THAT(spent(runs), ElementsAre(all_of(1), plans_of(2)));
+}
+
 TEST(KeptRuns, OnlyRunsThatBeganLaterAndWereWholeLaterPushOneOut) {
   EXPECT_THAT(expired(whole({2, 4, 5, 6, 1})), IsEmpty());
   EXPECT_THAT(expired(whole({2, 4, 5, 6, 7, 1})), ElementsAre(2));
