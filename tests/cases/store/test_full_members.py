@@ -19,7 +19,7 @@ def conclude_from_its_replacement(cluster):
     old = cluster.nodes.pop("store-2")
     if CONTROL:
         kill(old)
-    cluster.start("store-2", options=["--address", "127.0.0.2"])
+    cluster.start("store-2", data=TMP / "replacement", options=["--address", "127.0.0.2"])
     conclude(wait_for(lambda: not troubles(), 20, 0.5), f"not ready: {troubles()}")
 
 
@@ -43,20 +43,36 @@ def test_a_member_with_a_full_disk_gives_way_to_its_replacement():
     conclude_from_its_replacement(cluster)
 
 
-@fault_case("V354")
-def test_so_does_a_member_whose_etcd_cannot_start():
-    """With --control, that member is killed first."""
+def cluster_with_a_broken_etcd():
+    """That of store-2 exits at each start, until the file `mended` exists."""
     enter_namespaces()
     cluster = small_cluster(1, FOUR_PHONES, place=lambda name: "127.0.0.1").start().serving()
     etcd = next(
         w[0] for w in map(words_of, family(cluster.nodes["store-2"].pid)) if w and "etcd" in w[0]
     )
     cluster.stop("store-2")
-    version = write("version", subprocess.check_output([etcd, "--version"], text=True))
-    broken = write("broken", f'#!/bin/sh\n[ "$1" = --version ] && /bin/cat {version}\n')
+    sound = write("etcd", "")
+    broken = write(
+        "broken", f'#!/bin/sh\n[ "$1" = --version -o -e {TMP}/mended ] && exec {sound} "$@"\n'
+    )
     broken.chmod(0o700)
-    script = f'mount --bind {broken} {etcd}; exec "$@"'
+    script = f'mount --bind {etcd} {sound}; mount --bind {broken} {etcd}; exec "$@"'
     cluster.start("store-2", prefix=["unshare", "--mount", "sh", "-ec", script, "sh"])
     has_failed = wait_for(lambda: cluster.log("store-2").count("starting over") >= 3, 30)
     need(has_failed, "its etcd starts")
-    conclude_from_its_replacement(cluster)
+    return cluster
+
+
+@fault_case("V354")
+def test_so_does_a_member_whose_etcd_cannot_start():
+    """With --control, that member is killed first."""
+    conclude_from_its_replacement(cluster_with_a_broken_etcd())
+
+
+@fault_case("V354b")
+def test_such_a_member_votes_again_if_it_is_mended_and_not_replaced():
+    cluster = cluster_with_a_broken_etcd()
+    write("mended", "")
+    serves = cluster.serves(20)
+    log = cluster.log("store-2")
+    conclude(serves and "standing aside" not in log, log[-500:])

@@ -37,6 +37,9 @@ constexpr Duration kLendersPatience = 5s;
 
 constexpr Duration kPauseAfterFailedStart = 500ms;
 constexpr int kFailedStartsToReport = 3;
+// After each failed start from then on, it yields its name for long enough that a replacement can
+// tell the registries, and be dialled. Only then does it try again, which takes the name.
+constexpr Duration kTimeToBeReplaced = 3s;
 
 // A stranded etcd that leaves so many requests unanswered is given up without a copy.
 constexpr int kMostFailedRescues = 3;
@@ -103,15 +106,16 @@ class Member : public Role {
       }
     };
     worker_->submit(open, [this, result] {
-      context_.network.yield_name(!result->disk_failure.empty() && both_others_are(Phase::kVoting));
-      peers_.yield_name(context_.network.yields_name());
-      if (!result->disk_failure.empty()) {
-        note_obstacle(result->disk_failure);
-        lends_ = result->generation > 0;
-        if (!lends_) {
-          reopening_ = context_.loop.after(kPauseAfterFailedStart, [this] { open_ledger(); });
-          return;
-        }
+      const bool disk_fails = !result->disk_failure.empty();
+      const bool yields =
+          (disk_fails || BootClock::now() < yields_until_) && both_others_are(Phase::kVoting);
+      context_.network.yield_name(yields);
+      peers_.yield_name(yields);
+      if (disk_fails) note_obstacle(result->disk_failure);
+      lends_ = disk_fails && result->generation > 0;
+      if (!lends_ && (disk_fails || yields)) {
+        reopening_ = context_.loop.after(kPauseAfterFailedStart, [this] { open_ledger(); });
+        return;
       }
       busy_ = false;
       me_.phase = Phase::kWaiting;
@@ -253,7 +257,10 @@ class Member : public Role {
     if (!etcd_) return std::nullopt;
     if (std::optional<std::string> ending = etcd_->ending()) {
       const bool failed_start = me_.phase != Phase::kVoting;
-      if (failed_start && ++failed_starts_ >= kFailedStartsToReport) obstacle_ = *ending;
+      if (failed_start && ++failed_starts_ >= kFailedStartsToReport) {
+        obstacle_ = *ending;
+        yields_until_ = BootClock::now() + kTimeToBeReplaced;
+      }
       return ending;
     }
     stranded_ = stranded_ || is_stranded(peers_.members(), context_.self.index);
@@ -396,6 +403,7 @@ class Member : public Role {
   Duration unwell_for_{};
   Duration tolerance_ = kFirstTolerance;
   int failed_starts_ = 0;
+  Instant yields_until_;
   bool stranded_ = false;
   bool lends_ = false;
   bool lent_last_time_ = false;

@@ -80,8 +80,11 @@ void PeerLinks::yield_name(bool yields) {
 void PeerLinks::tell(MemberState me) {
   me.process = yields_ ? 0 : process_;
   for (std::uint32_t index = 0; index < kStores; ++index) {
-    const std::optional<MemberState>& other = members_[index];
-    if (index != self_) me.heard[index] = other ? holder_of(*other) : NameHolder();
+    if (index == self_) continue;
+    std::optional<MemberState>& other = members_[index];
+    me.heard[index] = other ? holder_of(*other) : NameHolder();
+    // Our own earlier claim is no namesake's.
+    if (yields_ && other && other->heard[self_].process == process_) other->heard[self_] = {};
   }
   if (members_[self_] == me) return;
   members_[self_] = me;
