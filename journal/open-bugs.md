@@ -13,10 +13,6 @@ each first. Where a fix left something over, the end of its file says what.
   [V268](bugs/V268-even-fades-slow-a-refusal.md)
 - [V340](bugs/V340-healing-cut-leaves-sure-misses.md): A cut that heals link by link can still leave sure misses
 
-## Shown only with an earlier release's program
-
-- [V311](bugs/V311-dropped-plans-of-an-earlier-release.md): After an upgrade, a fetch cannot make an earlier release's dropped plans again
-
 ## Leads
 
 Testers saw each of these once, or only read it. Nobody has repeated them.

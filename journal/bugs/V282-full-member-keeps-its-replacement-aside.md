@@ -18,7 +18,7 @@ It also stops correcting the registries. Without that, one run of three still fa
 
 ## Cost
 
-Four handshakes a second meanwhile. A member whose ledger opens but whose etcd cannot start still keeps its name, and must be ended.
+Four handshakes a second meanwhile.
 
 ## Test
 
