@@ -18,7 +18,7 @@ None gave a false layer or a second plan, counted a late decode, doubled a row o
 |---|---|---|
 | V300: handshakes make a crowded core miss | B6, D4, D25 | Open, after three attempts |
 | V301: slow handshakes pass for a cut | D5, D8 | Open, after two attempts |
-| V310: silent callers fill etcd | D136, D148 | Open, and not tried |
+| V310: silent callers fill etcd | D136, D148 | Open, after one attempt |
 | V311: an earlier release's dropped plans | D59 | Fixed |
 | V312: an earlier release judges a mixed directory | D58 | Fixed in ab6e7c8a |
 | V313: an offer leads to a second refusal | D145 | Fixed in ab6e7c8a |
