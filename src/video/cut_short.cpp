@@ -23,7 +23,7 @@ namespace {
 
 // Whether a packet begins at this byte, in step with those before it.
 bool begins_packet(std::istream& file, std::streamoff at, std::streamoff step) {
-  constexpr int kSyncByte = 0x47, kPacketsTried = 3;
+  constexpr int kPacketsTried = 3;
   for (int packet = 0; packet < kPacketsTried; ++packet, at -= step) {
     if (at < 0 || file.seekg(at).get() != kSyncByte) return false;
   }
@@ -44,12 +44,12 @@ std::streamoff end_before_zeros(std::istream& file, std::streamoff end) {
 
 void refuse_cut_packet(const VideoTrack& track) {
   if (!track.packet_id) return;
-  // Packets are plain, or follow Blu-ray's time stamp, or precede DVB's parity.
-  constexpr int kPlain = 188, kStamped = 192, kWithParity = 204, kBytesWithId = 3;
+  constexpr int kPlain = kTransportSteps.front(), kWithParity = kTransportSteps.back();
+  constexpr int kBytesWithId = 3;
   std::ifstream file(track.file, std::ios::binary | std::ios::ate);
   const std::streamoff size = file.tellg();
   const std::streamoff end = end_before_zeros(file, size);  // Zeros may fill up a cut packet.
-  for (const int step : {kPlain, kStamped, kWithParity}) {
+  for (const int step : kTransportSteps) {
     if (begins_packet(file, size - (step == kWithParity ? step : kPlain), step)) return;
     for (std::streamoff at = end - kBytesWithId; at > end - kPlain; --at) {
       if (begins_packet(file, at, step) && id_of_packet(file, at) == track.packet_id) refuse(track);

@@ -120,8 +120,8 @@ VideoTrack probe_video(const Path& file) {
   const MemoryFile answer;
   constexpr const char* kEntries =
       "stream=id,codec_name,color_space,width,height,sample_aspect_ratio,r_frame_rate,"
-      "avg_frame_rate:stream_side_data=rotation,displaymatrix:packet=pts_time,size,flags:"
-      "format=format_name,start_time";
+      "avg_frame_rate:stream_side_data=rotation,displaymatrix:"
+      "packet=pts_time,dts_time,pos,size,flags:format=format_name,start_time";
   const std::string errors =
       run_tool("ffprobe", file,
                {.arguments = {"-select_streams", "V", "-show_entries", kEntries, "-of",
@@ -153,7 +153,9 @@ VideoTrack probe_video(const Path& file) {
     track.bytes += to_number<std::uint64_t>(packet.value("size", "")).value_or(0);
     track.frames.push_back({.time_s = to_number<double>(packet.value("pts_time", "")),
                             .is_key = packet.value("flags", "").starts_with('K'),
-                            .is_hidden = packet.value("flags", "").find('D') != std::string::npos});
+                            .is_hidden = packet.value("flags", "").find('D') != std::string::npos,
+                            .decoded_s = to_number<double>(packet.value("dts_time", "")),
+                            .position = to_number<std::int64_t>(packet.value("pos", ""))});
   }
   return track;
 }

@@ -16,6 +16,8 @@ struct CodedFrame {
   bool is_key = false;
   // The container's reader tells the decoder to show nothing for it.
   bool is_hidden = false;
+  std::optional<double> decoded_s;
+  std::optional<std::int64_t> position;  // In the file.
 };
 
 // The one video track of a file.

@@ -15,6 +15,7 @@
 #include "video/av1_layers.h"
 #include "video/cut_short.h"
 #include "video/key_frames.h"
+#include "video/lost_packets.h"
 #include "video/presentation.h"
 #include "video/starter_scenario.h"
 #include "video/work_folder.h"
@@ -117,8 +118,14 @@ void check_pieces(const std::vector<VideoTrack>& tracks, const Path& folder, std
                             : "Intra refresh does that, and so does a damaged frame.");
   }
   if (!unsound.empty()) throw BadInput(fault + mending_advice(tracks, segment_ms, unsound));
-  for (std::size_t index = 0; index < tracks.size(); ++index)
+  for (std::size_t index = 0; index < tracks.size(); ++index) {
+    if (has_lost_video(tracks[index], folder)) {
+      throw BadInput(tracks[index].file.string() +
+                     " is damaged: packets of its video are lost or repeated." +
+                     mending_advice(tracks, segment_ms, {&index, 1}));
+    }
     refuse_cut_frame(tracks[index], piece_in(folder, segments - 1, index + 1, suffix));
+  }
 }
 
 // The base layer's files hold the whole stream at first. A layer may be missing from some segments.

@@ -52,6 +52,19 @@ Size upright_size(const auto& picture) {
   return picture.degrees % 180 == 0 ? size : Size{size.height, size.width};
 }
 
+// A piece that is no video has none, and matters only to a phone that plays it.
+Size size_found_in(const Path& file) {
+  try {
+    return upright_size(probe_video(file));
+  } catch (const BadInput&) {
+    return {};
+  }
+}
+
+Size larger(Size first, Size second) {
+  return second.width * second.height > first.width * first.height ? second : first;
+}
+
 // But for the rounding of a side to an even length, as 426x240 is of 16:9.
 bool has_shape_of(Size picture, Size other) {
   return std::abs(picture.width * other.height - picture.height * other.width) <
@@ -83,9 +96,14 @@ class ScreenRecorder {
     write_file(input_, as_text(is_raw_ ? join_av1_layers(layers) : layers.back()));
     const VideoTrack best = probe_video(input_);
     if (pictures_.empty()) frames_ = best.frames.size();
-    const Size picture = shown_ ? upright_size(*shown_) : upright_size(best);
+    Size picture = shown_ ? upright_size(*shown_) : upright_size(best);
+    // A cheaper rendition may have more pixels.
+    for (const Bytes& rendition : layers.first(is_raw_ ? 0 : layers.size() - 1)) {
+      write_file(input_, as_text(rendition));
+      picture = larger(picture, size_found_in(input_));
+    }
     pictures_.push_back(picture);
-    if (picture.width * picture.height > screen_.width * screen_.height) screen_ = picture;
+    screen_ = larger(screen_, picture);
   }
 
   // OBUs have no times, so unless the import kept those, their frames are spread evenly. The last

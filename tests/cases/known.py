@@ -1,6 +1,7 @@
 """The bugs that are open. Their tests are expected to fail."""
 
 OPEN = {
+    "V455",
     "V357",
     "V204",
     "KA15",

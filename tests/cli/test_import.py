@@ -23,6 +23,7 @@ pytestmark = pytest.mark.skipif(not shutil.which("ffmpeg"), reason="needs the pa
 
 FPS = 10
 H264 = "libx264 -sc_threshold 0"
+HEVC = "libx265 -x265-params log-level=none:pools=none:open-gop=0:scenecut=0"
 
 
 def ffmpeg(*words: object) -> str:
@@ -219,7 +220,7 @@ def test_half_a_download_is_refused(layercast: Program, tmp_path: Path, name: st
     [
         ("a.ts", H264, 50),
         ("a.m2ts", H264, 188),
-        ("a.ts", "libx265 -x265-params log-level=none:pools=none:open-gop=0:scenecut=0", 2 * 188),
+        ("a.ts", HEVC, 2 * 188),
     ],
     ids=["in-a-packet", "in-a-longer-packet", "in-a-frame"],
 )
@@ -255,6 +256,55 @@ def test_zeros_hide_no_cut(layercast: Program, tmp_path: Path) -> None:
     video = clip(tmp_path / "a.ts")
     video.write_bytes(video.read_bytes()[:-20] + bytes(1000))
     assert "cut short" in layercast("import", video, "--out", tmp_path / "out", status=2).stderr
+
+
+def packets_by_frame(video: Path) -> list[list[bytes]]:
+    """The first list has the tables before the video. Later ones are left out."""
+    whole = video.read_bytes()
+    frames: list[list[bytes]] = [[]]
+    for packet in (whole[at : at + 188] for at in range(0, len(whole), 188)):
+        if packet[1:3] == b"\x41\x00":
+            frames.append([packet])
+        elif packet[1:3] == b"\x01\x00" or len(frames) == 1:
+            frames[-1].append(packet)
+    return frames
+
+
+@pytest.mark.parametrize(
+    "frame, lost, parity",
+    [(15, slice(1, 2), 0), (15, slice(None), 16), (20, slice(-1, None), 0)],
+    ids=["in-a-frame", "a-whole-frame", "just-before-a-key-frame"],
+)
+def test_a_transport_stream_that_lost_video_is_refused(
+    layercast: Program, tmp_path: Path, frame: int, lost: slice, parity: int
+) -> None:
+    video = clip(tmp_path / "a.ts", f"{HEVC} -bf 0", width=256)
+    frames = packets_by_frame(video)
+    del frames[frame][lost]
+    video.write_bytes(b"".join(packet + bytes(parity) for each in frames for packet in each))
+    refusal = layercast("import", video, "--out", tmp_path / "out", status=2).stderr
+    assert "packets of its video are lost" in refusal
+
+
+@pytest.mark.parametrize("codec", [H264, HEVC], ids=["h264", "hevc"])
+def test_joined_pieces_that_count_anew_have_lost_nothing(
+    layercast: Program, tmp_path: Path, codec: str
+) -> None:
+    """Each frame is a piece, and is followed by zeros that fill its last packet with payload."""
+    video, out = clip(tmp_path / "a.ts", codec), tmp_path / "out"
+    whole = pictures(video)
+    joined, *frames = packets_by_frame(video)
+    for frame in frames:
+        for count, packet in enumerate(frame):
+            control, rest = packet[3] & 0xF0 | count % 16, packet[4:]
+            if count > 0 and control & 0x20:
+                control, rest = control - 0x20, rest[1 + rest[0] :].ljust(184, b"\0")
+            joined.append(packet[:3] + bytes([control]) + rest)
+    video.write_bytes(b"".join(joined))
+    layercast("import", video, "--out", out)
+    assert [
+        each for piece in sorted((out / "files").iterdir()) for each in pictures(piece)
+    ] == whole
 
 
 def test_bad_input_is_named_and_nothing_is_replaced(layercast: Program, tmp_path: Path) -> None:

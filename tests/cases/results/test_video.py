@@ -83,6 +83,27 @@ def test_a_lower_rendition_keeps_its_own_shape():
     conclude(share == (1 if CONTROL else 0.5), f"{low} covers {share:.0%} of a screen of 256x128")
 
 
+@case("V403")
+def test_the_screen_fits_a_cheaper_rendition_that_is_larger():
+    ffmpeg(f"-f lavfi -i testsrc2=s=128x64:r=10:d=1 -crf {1 if CONTROL else 50} large.mp4")
+    ffmpeg(f"-f lavfi -i testsrc2=s=64x32:r=10:d=1 -crf {50 if CONTROL else 1} small.mp4")
+    need(call("import", "large.mp4", "small.mp4", "--out=v").returncode == 0, "no import")
+    call("simulate", "v/scenario.toml", "--phones=2", "--out=run")
+    as_json("watch", "run", "--phone=0", "--out=seat.mp4")
+    pixels = len(ffmpeg("-i seat.mp4 -frames:v 1 -pix_fmt gray -f rawvideo -"))
+    conclude(pixels == 128 * 64, f"a screen of {pixels} pixels shows a video of 128x64")
+
+
+@case("V455")
+def test_a_frame_that_is_lost_before_a_key_frame_is_noticed():
+    ffmpeg(f"-f lavfi -i {CLOCK} {KEYS} a.ts")
+    whole = (TMP / "a.ts").read_bytes()
+    starts = [at for at in range(0, len(whole), 188) if whole[at + 1 : at + 3] == b"\x41\x00"]
+    (TMP / "a.ts").write_bytes(whole if CONTROL else whole[: starts[49]] + whole[starts[50] :])
+    status, frames = call("import", "a.ts", "--out=v").returncode, len(brightness("a.ts"))
+    conclude(status == (0 if frames == 125 else 2), f"status {status} for {frames} of 125 frames")
+
+
 @case("V88")
 def test_a_long_frame_does_not_put_renditions_out_of_step():
     """A screen's recording has no frames from 1.1 s to 2.8 s. A plain transcode fills that gap."""
