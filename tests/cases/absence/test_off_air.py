@@ -119,13 +119,17 @@ def test_paused_hosts_are_off_air_too():
 @fault_case("H11", cores=6)
 def test_dead_towers_are_not_blamed_on_redialling():
     """While both towers are dead, the cause must be `off_air`, and not the hosts' own
-    redialling.
+    redialling. They are enough to starve each other as they search, yet few enough to play the
+    blocks before and after the outage on a slow machine.
     """
     scenario = "segments = 16\n" + STAND
     towers = fault(3, "kill", "tower-1", 10) + fault(3, "kill", "tower-2", 10)
-    hosts = 30 * few_cores()
+    hosts = 20 * few_cores()
     options = ["--hosts", hosts, "--phones", 40 * hosts, "--force"]
-    causes = harm(Run("dead", scenario + towers, *options).result())
+    run = Run("dead", scenario + towers, *options)
+    causes, counts = harm(run.result()), run.counts()
+    if blamed := sum(counts[segment, "missed"] for segment in range(6, 12)):
+        finish(BUG, f"{blamed} outcomes are `missed` in segments that no tower sent: {causes}")
     if causes.get("missed", 0) <= causes.get("off_air", 0) // 50:
         need(causes.get("off_air"), "nothing was off air")
         finish(RIGHT, f"{hosts} hosts, with the towers dead: {causes}")
