@@ -13,7 +13,7 @@ The check of [V320](V320-name-with-a-blank.md) looked only for a reading that ha
 
 ## Fix
 
-A row is refused if the cell that would be read stands in another column on either side, and all its cells but one are flush with a heading.
+A row is refused if the cell that would be read stands in another column on either side, and the table is aligned: in every row, all headings but one have a cell that is flush with them.
 
 We generated 2,420 aligned tables with an empty cell and a cell with a blank, and 9,000 full ones, of which 6,000 were ragged.
 
@@ -21,13 +21,16 @@ We generated 2,420 aligned tables with an empty cell and a cell with a blank, an
 |---|---|---|
 | V320's | 404 | 21 |
 | Also if the cell read is flush with another heading, or either part of the name is a word | 41 | 33 |
-| Also if all cells but one are flush with a heading | 0 | 28 |
+| Also if all the row's cells but one are flush with a heading, and gutters part all headings (86b4cb7d) | 0 | 28 |
+| The same without those gutters, which [V404](V404-heading-with-a-blank.md) lacks | 0 | 144 |
+| The same, if all rows are so | 0 | 52 |
+| Also if, in all rows, all headings but one are met | 0 | 39 |
 
-We chose the last. The second is in [a patch](../tables-one-flush-cell.patch). The generator made no centred columns.
+We chose the last, which is the cheapest that covers V404. The second is in [a patch](../tables-one-flush-cell.patch). The generator made no centred columns.
 
 ## Cost
 
-7 more of the 6,000 ragged tables are refused, since a row of theirs looks shifted by chance. Quotes settle it.
+18 more of the 6,000 ragged tables are refused, since they look shifted by chance. Quotes settle it.
 Tables whose cells are not flush with their headings stay under [V365](V365-empty-cell-that-leaves-no-mark.md).
 
 ## Test

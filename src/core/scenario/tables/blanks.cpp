@@ -1,6 +1,7 @@
-// Between blanks, a name such as "East 2" makes a cell too many and an empty cell one too few. A
-// row with both has the right width, so only an aligned table's gutters can show it.
+// Between blanks, a name such as "East 2" makes a cell too many. An empty cell or a blank in a
+// heading evens that out, and then only an aligned table's gutters can show it.
 #include <algorithm>
+#include <functional>
 
 #include "core/scenario/tables/table.h"
 
@@ -11,8 +12,6 @@ namespace {
 struct Extent {
   std::size_t begin = 0, end = 0;
   bool is_quoted = false;
-
-  bool is_flush_with(const Extent& other) const { return begin == other.begin || end == other.end; }
 };
 
 std::vector<Extent> extents_in(std::string_view line, std::size_t first_byte = 0) {
@@ -28,6 +27,11 @@ std::vector<Extent> extents_in(std::string_view line, std::size_t first_byte = 0
     extents.back().end = at;
   }
   return extents;
+}
+
+bool has_a_cell_flush_with(const std::vector<Extent>& line, const Extent& other) {
+  return std::ranges::binary_search(line, other.begin, {}, &Extent::begin) ||
+         std::ranges::binary_search(line, other.end, {}, &Extent::end);
 }
 
 // For each of the first `count` cells, whether any line has several blanks after it.
@@ -53,12 +57,10 @@ class Gutters {
     const auto is_full = [&] {
       return full.size() == width && std::ranges::adjacent_find(full, share) == full.end();
     };
-    if (is_full()) headings_ = full;
     for (auto line = lines.begin(); line != lines.end() && !is_full(); ++line)
       full = extents_in(*line);
     const auto is_flush = [&](std::string_view line) {
-      return std::ranges::any_of(
-          extents_in(line), [&](const Extent& cell) { return cell.is_flush_with(full[column]); });
+      return has_a_cell_flush_with(extents_in(line), full[column]);
     };
     if (is_padded_ && is_full() && std::ranges::any_of(lines, is_flush)) column_ = full[column];
   }
@@ -67,17 +69,8 @@ class Gutters {
   bool is_left_of_the_column(const Extent& cell) const {
     return column_ && are_apart(cell, *column_);
   }
-  // Ragged rows can have such gutters by chance, so the headings must share them.
-  bool is_right_of_the_column(const Extent& cell) const {
-    return column_ && !headings_.empty() && are_apart(*column_, cell);
-  }
-  // Whether each cell is flush with a heading, but for one part of a name.
-  bool align(const std::vector<Extent>& line) const {
-    const auto is_astray = [&](const Extent& cell) {
-      return std::ranges::none_of(headings_,
-                                  [&](const Extent& top) { return cell.is_flush_with(top); });
-    };
-    return std::ranges::count_if(line, is_astray) <= 1;
+  bool are_apart(const Extent& left, const Extent& right) const {
+    return std::string_view(ink_).substr(0, right.begin).find(' ', left.begin) != ink_.npos;
   }
 
  private:
@@ -91,15 +84,19 @@ class Gutters {
     }
   }
 
-  bool are_apart(const Extent& left, const Extent& right) const {
-    return std::string_view(ink_).substr(0, right.begin).find(' ', left.begin) != ink_.npos;
-  }
-
   std::string ink_;
   bool is_padded_ = false;
-  std::vector<Extent> headings_;  // If there is a gutter between every two.
   std::optional<Extent> column_;  // In a line with a gutter between every two cells.
 };
+
+// Whether all headings but one have a cell that is flush with them. The first alone shows nothing,
+// since ragged rows begin there too.
+bool is_aligned(const std::vector<Extent>& line, const std::vector<Extent>& headings) {
+  const auto is_met = [&](const Extent& heading) { return has_a_cell_flush_with(line, heading); };
+  return line.size() == headings.size() &&
+         std::ranges::count_if(headings, std::not_fn(is_met)) <= 1 &&
+         std::ranges::any_of(std::span(headings).subspan(1), is_met);
+}
 
 }  // namespace
 
@@ -113,31 +110,37 @@ void Table::check_blanks(std::size_t column) const {
     if (number == headings_at_) top = extents_in(line, heading_line_ ? heading_line_->begin : 0);
     if (number == rows[lines.size()].line) lines.push_back(line);
   }
-  Gutters gutters(top, lines, headings.size(), column);
-  std::vector<bool> may_hold_names(headings.size(), true);
+  const Gutters with_headings(top, lines, headings.size(), column);
+  Gutters gutters = with_headings;
+  std::vector<bool> may_hold_names(column, true);
   if (!gutters.show_the_column()) {
     // A comment's mark may have pushed the headings aside. But ragged rows have gutters by chance.
     gutters = Gutters({}, lines, headings.size(), column);
-    may_hold_names = padded_cells(lines, headings.size());
+    may_hold_names = padded_cells(lines, column);
   }
-  if (!gutters.show_the_column()) return;
+
+  // A ragged table has some aligned rows by chance.
+  const bool is_trusted = std::ranges::all_of(
+      lines, [&](std::string_view line) { return is_aligned(extents_in(line), top); });
 
   for (std::size_t row = 0; row < lines.size(); ++row) {
     const std::vector<Extent> own = extents_in(lines[row]);
     if (own.size() != headings.size()) continue;
-    // A name's blank before the column moves the reading left, and an empty cell moves it right.
-    const bool is_left = gutters.is_left_of_the_column(own[column]);
-    if (!is_left && !gutters.is_right_of_the_column(own[column])) continue;
-    const bool is_aligned = gutters.align(own);
-    for (std::size_t at = is_left ? 0 : column; at < (is_left ? column : own.size() - 1); ++at) {
+    // A blank in a name before the column moves the reading left. One after it makes up for an
+    // empty cell or a heading's blank, which moves the reading right.
+    const bool is_left = is_trusted && with_headings.are_apart(own[column], top[column]);
+    const bool is_right = is_trusted && with_headings.are_apart(top[column], own[column]);
+    const bool seems_left = gutters.is_left_of_the_column(own[column]);
+    for (std::size_t at = 0; at + 1 < own.size(); ++at) {
+      if (own[at].is_quoted || own[at].end + 1 < own[at + 1].begin) continue;
       const std::string_view word = cell(row, at), next = cell(row, at + 1);
-      if (!may_hold_names[at] || own[at].is_quoted || own[at].end + 1 < own[at + 1].begin) continue;
-      if (!is_aligned && !(is_left && is_word(word))) continue;
-      refuse(fmt::format("\"{0} {1}\" may be two cells, or one name in a row with an empty cell. "
-                         "Put \"{0}\" in quotes, or else the whole name, with a dash for the "
-                         "empty cell",
-                         word, next),
-             row);
+      if (at < column ? is_left || (seems_left && may_hold_names[at] && is_word(word)) : is_right) {
+        refuse(fmt::format(
+                   "\"{0} {1}\" may be two cells, or one name. Put \"{0}\" in quotes, or else each "
+                   "name and heading that has a blank, and write a dash for an empty cell",
+                   word, next),
+               row);
+      }
     }
   }
 }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <vector>
 
+#include "core/base/files.h"
 #include "core/scenario/tables/table.h"
 
 namespace layercast::inline scenario {
@@ -91,7 +92,7 @@ std::string_view take_line(std::string_view& text) {
   const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
   text.remove_prefix(line.size());
   text.remove_prefix(text.starts_with("\r\n") ? 2 : !text.empty());
-  return line;
+  return without_byte_order_mark(line);
 }
 
 std::optional<HeadingLine> find_heading_line(std::string_view text,

@@ -28,7 +28,8 @@ bool is_same_name(std::string_view one, std::string_view other);
 // With blanks between its words, however they were set apart: base_bitrate, baseBitrate, l1kbps.
 std::string in_words(std::string_view name);
 
-// Takes the first line off the text, whatever ends it.
+// Takes the first line off the text, whatever ends it. It loses the byte order mark of a joined
+// file.
 std::string_view take_line(std::string_view& text);
 // Enough to know a line by, and the table's own parser has the last word on quotes.
 std::vector<std::string_view> cells_of(std::string_view line, char separator);

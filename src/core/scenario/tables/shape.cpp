@@ -52,9 +52,12 @@ void Table::check_widths(std::size_t column, bool is_by_number) const {
   const auto odd = std::ranges::find_if_not(rows, fits);
   if (odd == rows.end()) return;
   const bool number_settles = are_alike && separator_ != ' ' && odd->cells <= width;
-  refuse(fmt::format(
-             "has {} cells for {} columns{}", odd->cells > width ? odd->cells : odd->fields, width,
-             number_settles ? ". Give each cell a heading, or the column by its number" : ""),
+  std::string_view cure;
+  if (number_settles) cure = ". Give each cell a heading, or the column by its number";
+  if (separator_ == ',' && odd->cells > width)
+    cure = ". If a comma is a decimal mark or part of a name, put that cell in quotes";
+  refuse(fmt::format("has {} cells for {} columns{}", odd->cells > width ? odd->cells : odd->fields,
+                     width, cure),
          odd - rows.begin());
 }
 

@@ -98,6 +98,26 @@ TEST(TableShape, AnAlignedRowIsNotShiftedEitherWay) {
     EXPECT_THAT(seats(text), HasSubstr("line 3: \"" + name + "\" may be two cells")) << text;
 }
 
+TEST(TableShape, ABlankInAHeadingShiftsNoColumn) {
+  for (const char* text : {
+           "Cell ID  SINR  Row  Band\n301      9.0   21   East 2\n",
+           " Block  SINR (dB)\nEast 2        9.0\n",
+           " Block  SINR (dB)\nEast 2     -10.25\n",
+       })
+    EXPECT_THAT(seats(text), HasSubstr("line 2: \"East 2\" may be two cells")) << text;
+  EXPECT_EQ(seats("   Block  \"SINR (dB)\"\n\"East 2\"            9\n", "SINR (dB)"), "[9]");
+}
+
+TEST(TableShape, JoinedFilesMayEachHaveAByteOrderMark) {
+  EXPECT_EQ(seats("\uFEFFSINR,RSRP\r\n9,-90\r\n\uFEFFSINR,RSRP\r\n12,-80\r\n"), "[12, 9]");
+  EXPECT_EQ(seats("\uFEFF9\n\uFEFF# South\n\uFEFF12\n", "1"), "[12, 9]");
+}
+
+TEST(TableShape, ACommaTooManyIsNamed) {
+  EXPECT_THAT(seats("SINR\n9,5\n12,5\n"), HasSubstr("If a comma is a decimal mark"));
+  EXPECT_EQ(seats("SINR\n\"9,5\"\n\"12,5\"\n"), "[12.5, 9.5]");
+}
+
 TEST(TableShape, BlanksWithOneReadingAreRead) {
   for (const char* text : {
            "Seat SINR CQI\nNorth 12.5 9\nEast 2 3\n",
