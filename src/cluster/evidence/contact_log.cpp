@@ -50,7 +50,10 @@ void ContactLog::note(Instant now, Duration idle, const SignsOfLife& heard) {
   const Instant before = std::exchange(noted_at_, now);
   if (heard.bundle > before && !feed_is_behind_) fed_.add(between(before, now).without(pauses_));
   // A host may wait for days, so the mere cost of waiting is not noted.
-  if (idle < (now - before) * 9 / 10) busy_.add(between(before + idle, now).without(pauses_));
+  if (idle < (now - before) * 9 / 10) {
+    busy_.add(between(before + idle, now).without(pauses_));
+    if (waited_until_ < before) holdups_.add(between(before + idle, now));
+  }
   const Duration awake = length_of(between(before, now).without(pauses_));
   behind_ = std::clamp<Duration>(behind_ + awake - 2 * std::min(idle, awake), {}, kLead);
   for (BackEnd& back_end : back_ends_) note_back_end(back_end, before, idle, awake, heard);
@@ -146,6 +149,23 @@ void ContactLog::note_presumption(BackEnd& back_end, Instant before, bool got_bu
 
 Instant ContactLog::unhindered_from() const {
   return std::max({unhindered_from_, held_until_, waited_until_});
+}
+
+Duration ContactLog::longest_holdup(Instant from, Instant to) const {
+  const RangeSet holdups = holdups_.shared_with(between(from, to));
+  Duration longest{};
+  for (const Range holdup : holdups.ranges()) {
+    longest = std::max(longest, length_of(RangeSet(holdup).without(pauses_).without(stalls_)));
+  }
+  return longest;
+}
+
+// Only the longest holdup counts, since brief ones add up in any wait on a busy machine.
+Duration ContactLog::own_delay(Instant from, Instant to) const {
+  const Instant hindered_until =
+      std::clamp(std::max(held_until_, waited_until_), from, std::max(from, to));
+  return longest_holdup(from, hindered_until) +
+         std::max(to - std::max(unhindered_from(), from), Duration::zero());
 }
 
 void ContactLog::note_wait(Instant now) {
@@ -362,7 +382,7 @@ void ContactLog::forget_before(Instant instant) {
   }
   pauses_.remove({0, number_of(needed_from)});
   for (RangeSet* times :
-       {&fed_, &busy_, &stalls_, &unreached_, &of_everybody_.cuts, &of_guides_.cuts}) {
+       {&fed_, &busy_, &holdups_, &stalls_, &unreached_, &of_everybody_.cuts, &of_guides_.cuts}) {
     times->remove(past);
   }
 }

@@ -68,6 +68,11 @@ class ContactLog {
   // The latest of those and the start, put off by the time since in which it sat waiting for a
   // network that was away. Any delay from then on is the host's own.
   Instant unhindered_from() const;
+  // The longest time between these for which it never sat idle, less its pauses and stalls. One
+  // that began in a long wait for a guide is part of that wait.
+  Duration longest_holdup(Instant from, Instant to) const;
+  // Of the time between these: all since it was last hindered, and its longest holdup before that.
+  Duration own_delay(Instant from, Instant to) const;
 
   // For how long since then it has been within reach of some node, or only briefly away...
   Duration time_here_since(Instant instant) const;
@@ -170,6 +175,7 @@ class ContactLog {
   bool feed_is_behind_ = false;
   RangeSet fed_;
   RangeSet busy_;                   // Running, or waiting for a CPU.
+  RangeSet holdups_;                // With the pauses in them.
   std::vector<BackEnd> back_ends_;  // For each set of collectors, the largest first.
   Silences of_everybody_{started_};
   Silences of_guides_{started_};

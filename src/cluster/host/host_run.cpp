@@ -257,11 +257,10 @@ void HostRun::tell_of_pauses() {
 // Neither a pause nor the wait for a feed is the host's own delay.
 void HostRun::note_resumption(Instant now) {
   if (down_until_) return;
-  const Instant since = std::max(watch_.log().unhindered_from(), clock_->latest_start);
   const Duration failing =
       std::min(failed_until_, now) - std::max(failed_from_, clock_->latest_start);
   const Duration delay =
-      std::max(now - since, Duration::zero()) + std::max(failing, Duration::zero());
+      watch_.log().own_delay(clock_->latest_start, now) + std::max(failing, Duration::zero());
   if (delay > Duration::zero()) {
     const std::uint32_t segments = 1 + delay / scenario_.times().frame_length();
     segments_to_resume_ = std::max(segments_to_resume_, segments);

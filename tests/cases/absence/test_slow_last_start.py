@@ -1,4 +1,4 @@
-"""A host that is slow to resume as the run ends is not `down`."""
+"""Nothing that follows a host's slow start may hide it."""
 
 import signal
 import time
@@ -44,3 +44,28 @@ def test_a_start_that_outlasts_the_run_is_not_kept():
     time.sleep(3)
     later = cluster.fetch("match", "--wait=2").json
     conclude(first != "kept", f"`run` says {first}, a fetch {later['verdict']}: {later['reasons']}")
+
+
+@fault_case("V410", cores=1)
+def test_a_brief_pause_does_not_erase_a_slow_start():
+    """Host 2 starts again at 1.5 s, and gets no further until 5 s. It is then paused for 0.5 s.
+    The promise is low, so that the few misses weigh as little as in a long run.
+
+    With --control, it is not paused.
+    """
+    slowly = preloading(SLOW_START)
+    cluster = small_cluster(2, FOUR_PHONES).start().serving()
+    run = cluster.run("match", "--segments=9", "--set=promise=0.7").on_air()
+    run.at(1.5)
+    cluster.kill("host-2")
+    slow = write("slow", "")
+    cluster.start("host-2", prefix=slowly)
+    run.at(5)
+    if not CONTROL:
+        cluster.signal(signal.SIGSTOP, "host-2")
+        time.sleep(0.5)
+        cluster.signal(signal.SIGCONT, "host-2")
+    slow.unlink()
+    verdict = run.result()
+    resume = verdict["slowest_resume"]
+    conclude(resume > 2, f"{verdict['verdict']}; slowest_resume {resume}: {verdict['reasons']}")

@@ -88,6 +88,27 @@ TEST_F(ContactLogTest, ABriefWaitForTheNetworkIsNotTheHostsOwnDelayAsFarAsItSatI
   EXPECT_EQ(excused(100ms, 90, 300ms), 0ms) << "it is merely far away";
 }
 
+TEST_F(ContactLogTest, APauseIsLeftOutOfTheHostsOwnDelayAndTheHoldupAroundItIsNot) {
+  log = ContactLog(now);
+  log.note_pause(now + 2s, now + 7s);
+  log.note(now += 8s, {}, heard);
+  EXPECT_EQ(log.own_delay(log.started(), now), 3s);
+  EXPECT_EQ(log.longest_holdup(log.started(), now), 3s);
+  EXPECT_EQ(log.own_delay(log.started() + 1500ms, now), 1500ms) << "the run began only then";
+  EXPECT_EQ(log.own_delay(log.started(), log.started() + 1s), 1s) << "the run ended then";
+  EXPECT_EQ(log.own_delay(now + 1s, now), 0s);
+}
+
+TEST_F(ContactLogTest, AWaitForAGuideKeepsTheHoldupBeforeItAndAddsNoneOfItsOwn) {
+  log = ContactLog(now);
+  log.note(now += 600ms, {}, heard);
+  pass(5s, Hears::kNobody, 70);
+  log.note(now += 700ms, {}, heard);
+  pass(1s, Hears::kNobody, 70);
+  ASSERT_EQ(log.waited_until(), now);
+  EXPECT_EQ(log.own_delay(log.started(), now), 600ms);
+}
+
 TEST_F(ContactLogTest, ItSaysWhetherRelaysWereHeard) {
   pass(3s, Hears::kRelays);
   EXPECT_EQ(lacking(2).excuse, Excuse::kCutWithRelays);
