@@ -131,6 +131,7 @@ class Host final : public Role {
       reporter_.mark_run_ended(run_id_, run_->first_unsealed());
     }
     if (settings.id != run_id_ && was_long_away()) reporter_.retire_enrolment();
+    if (reporter_.unfinished_run().value_or(settings.id) != settings.id) mark_a_slow_start();
     run_.reset();
     feed_failures_.reset();
     retry_.reset();
@@ -276,6 +277,12 @@ class Host final : public Role {
     // Later word of the end does not show that this process missed nothing: only a clock can.
     if (now < watch_.log().started() + kLead) reporter_.close_run_if_over();
     if (is_searching() && !feed_.is_disk_behind()) reporter_.mark();
+  }
+
+  // A later run does not show that the predecessor's was over while this process was held up.
+  void mark_a_slow_start() {
+    watch_.look();
+    if (watch_.log().longest_holdup(start_.at, BootClock::now()) >= kLead) reporter_.mark();
   }
 
   // The run may be all but over, so the operator is told at once.

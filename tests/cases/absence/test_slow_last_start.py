@@ -69,3 +69,30 @@ def test_a_brief_pause_does_not_erase_a_slow_start():
     verdict = run.result()
     resume = verdict["slowest_resume"]
     conclude(resume > 2, f"{verdict['verdict']}; slowest_resume {resume}: {verdict['reasons']}")
+
+
+@fault_case("V411", cores=1)
+def test_the_next_run_does_not_close_a_slow_start():
+    """Host 2 starts again at 1.5 s, and gets no further until the next run is on air.
+
+    With --control, it goes on before that run begins.
+    """
+    slowly = preloading(SLOW_START)
+    cluster = small_cluster(2, FOUR_PHONES).start().serving()
+    run = cluster.run("match", "--segments=7", "--wait=2").on_air()
+    run.at(1.5)
+    cluster.kill("host-2")
+    slow = write("slow", "")
+    cluster.start("host-2", prefix=slowly)
+    first = run.result()["verdict"]
+    if CONTROL:
+        slow.unlink()
+        time.sleep(3)
+    following = cluster.run("next", "--segments=4", "--min-hosts=1").on_air()
+    slow.unlink(missing_ok=True)
+    following.result()
+    later = cluster.fetch("match", "--wait=2").json
+    conclude(
+        later["verdict"] != "kept",
+        f"`run` says {first}, a fetch {later['verdict']}; absent {later['absences']}",
+    )
