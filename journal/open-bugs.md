@@ -19,7 +19,8 @@ Testers saw each of these once, or only read it. Nobody has repeated them.
 
 - Restoring a mid-run backup of every node can give `cut_off` rows to phones that had decoded. It did not in 18 tries, with nodes stopped in several orders and restored after the run.
   One had such rows before the restore, on hosts that outlived the back end by 3 s. That is the rule for decodes that no reading confirms.
-- A slow host that was killed before it learnt the run's time turned `incomplete` into `kept`, before the fix of V371.
+- A start that is held up between two pauses, or several times before one, may count for too little. The file of V410 says how.
+- With segments of 200 ms on one core, hosts that restarted into pauses of 0.7 s, their own or their parents', made 2 runs of 6 `broken`. One was before the fix of V410, and its log suggests a wait for the parents that did not count as one.
 - A start that hangs for 6 s before the node's first log line counts as `down`, and not as slow.
 - With segments of 0.25 s or less and a busy back end, `paused` runs on for up to 0.8 s past the waking.
 - A run that was replaced under 0.5.0 or 0.6.0 blames hosts for segments that never aired.

@@ -21,7 +21,7 @@ A wait for the clock, followed by the old closing, would only have made the fals
 ## Cost
 
 A host that starts over 2 s before it hears a collector, while no node has the run's time, leaves its gap `in_doubt`. One try, with 4 s and no tower, went from `kept` to `incomplete`.
-With segments under 1 s, those 2 s are still more than the two segments in which a host must resume. That was not tried.
+With segments under 1 s, those 2 s are still more than the two segments in which a host must resume. See [V450](V450-slow-last-start-with-short-segments.md).
 
 ## Test
 

@@ -29,7 +29,7 @@ No pause or cut now excuses a start that is slow by itself.
 
 Case V410. `ContactLogTest.APauseIsLeftOutOfTheHostsOwnDelayAndTheHoldupAroundItIsNot` and `AWaitForAGuideKeepsTheHoldupBeforeItAndAddsNoneOfItsOwn`.
 
-## Still open, with no case
+## What remains
 
 By reading, the count can still be too low in three ways. Of several holdups before a pause or a wait, only the longest counts. One that begins in a long wait is part of that wait.
 And two pauses within one holdup count as one pause, together with the time between them.

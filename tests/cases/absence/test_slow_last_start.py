@@ -96,3 +96,55 @@ def test_the_next_run_does_not_close_a_slow_start():
         later["verdict"] != "kept",
         f"`run` says {first}, a fetch {later['verdict']}; absent {later['absences']}",
     )
+
+
+@fault_case("V412", cores=1)
+def test_a_kill_does_not_hide_a_slow_start():
+    """Host 2 starts again at 1.5 s, and gets no further. At 7 s it is killed, and starts at once.
+
+    With --control, it goes on at 7 s instead.
+    """
+    slowly = preloading(SLOW_START)
+    cluster = small_cluster(2, FOUR_PHONES).start().serving()
+    run = cluster.run("match", "--segments=10").on_air()
+    run.at(1.5)
+    cluster.kill("host-2")
+    slow = write("slow", "")
+    cluster.start("host-2", prefix=slowly)
+    run.at(7)
+    if not CONTROL:
+        cluster.kill("host-2")
+        cluster.start("host-2")
+    slow.unlink()
+    verdict = run.result()
+    conclude(
+        verdict["verdict"] != "kept",
+        f"{verdict['verdict']}; slowest_resume {verdict['slowest_resume']}; {verdict['absences']}",
+    )
+
+
+@fault_case("V450", cores=1)
+def test_nor_is_a_start_of_many_short_segments_that_outlasts_the_run():
+    """Segments last 200 ms. Host 2 starts again at 2.8 s and gets no further until 4.2 s, after the
+    run's end. It then links up to the collectors first.
+
+    With --control, the run is then still on air.
+    """
+    slowly = preloading(SLOW_START)
+    cluster = small_cluster(2, FOUR_PHONES).start().serving()
+    short = "--set=segment_ms=200", "--set=plan_ahead=30"
+    run = cluster.run("match", f"--segments={50 if CONTROL else 20}", *short).on_air()
+    run.at(2.8)
+    cluster.kill("host-2")
+    slow = write("slow", "")
+    cluster.start("host-2", prefix=slowly)
+    run.at(4.2)
+    cluster.signal(signal.SIGSTOP, *TOWERS, "host-1")
+    slow.unlink()
+    time.sleep(0.7)
+    cluster.signal(signal.SIGCONT, *TOWERS, "host-1")
+    verdict = run.result()
+    conclude(
+        verdict["verdict"] != "kept",
+        f"`run` says {verdict['verdict']}; slowest_resume {verdict['slowest_resume']}",
+    )
