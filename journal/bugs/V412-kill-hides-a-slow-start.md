@@ -16,6 +16,16 @@ A process leaves its first trace only once its loop runs. `FailedStarts` drops t
 
 None. The supervisor cannot count that time, since it cannot tell a start that is stuck from one that is paused or cut off.
 
+In [an attempt](../word-of-a-stuck-start.patch), a thread leaves the word of a failed start while the loop has yet to run. Each of these was tried once:
+
+| Fault | Result |
+|---|---|
+| The case | `broken`, with 6 segments, which is right. |
+| Only the stuck child is killed | Still `kept`, since a living supervisor hands on its own word. |
+| Stuck for 1.4 s, killed, and down for 1.5 s | `broken`, with 4 segments, where it was `kept`. The time down counts as a wait between tries. |
+
+The word would need to say that a kill ended it. And a hanging disk, a likely cause of such a start, would hold up the word too.
+
 ## Cost
 
 None.
