@@ -11,7 +11,6 @@ each first. Where a fix left something over, the end of its file says what.
 
 - [V355](bugs/V355-host-begins-in-the-past.md),
   [V268](bugs/V268-even-fades-slow-a-refusal.md)
-- [V340](bugs/V340-healing-cut-leaves-sure-misses.md): A cut that heals link by link can still leave sure misses
 
 ## Leads
 

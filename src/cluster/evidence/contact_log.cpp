@@ -133,6 +133,8 @@ void ContactLog::note_back_end(BackEnd& back_end, Instant before, Duration idle,
   if (is_silent && back_end.silences.is_cut) {
     const bool was_working = failing_for < kLead / 2 && noted_at_ - heard_before < kFailureIsStale;
     back_end.is_mending = back_end.is_mending || was_working;
+    if (was_working) back_end.struck_at = back_end.silences.since;
+    if (!back_end.is_mending) back_end.struck_at = Instant::max();
     back_end.mid_cut = noted_at_ - (noted_at_ - back_end.silences.since) / 2;
   } else if (back_end.is_mending) {
     back_end.mending.add(between(before, noted_at_));
@@ -337,6 +339,10 @@ void ContactLog::explain(Batch& batch, const FeedSchedule& schedule, Instant ori
   if (silent != back_ends_.end()) {
     batch.silent_collectors = silent->collectors;
     batch.presumes_feed_after = presumption_of(*silent, apart_from(*silent));
+    if (silent->struck_at < sent_from - kSilence) {
+      batch.silent_from =
+          schedule.frame_at(silent->struck_at + kSilence - origin + schedule.ahead()) + 1;
+    }
   }
 
   away.add(stalls_);

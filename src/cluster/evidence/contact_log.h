@@ -134,7 +134,8 @@ class ContactLog {
     // From each cut that struck a working feed, until the next bundle.
     bool is_mending = false;
     RangeSet mending;
-    Instant mid_cut;  // Of the last.
+    Instant mid_cut;                     // Of the last.
+    Instant struck_at = Instant::max();  // The start of the last that struck a working feed.
   };
 
   // The time spent idle while no guide is heard.

@@ -26,6 +26,14 @@ class Surroundings {
            (word_of(std::min(cut.segment, batch.segment)).collectors & cut.collectors) != 0;
   }
 
+  // The collector that was cut off along with the host may be the first to come back.
+  bool follows_a_zones_cut(const Batch& batch) {
+    if (!batch.silent_from || *batch.silent_from >= batch.segment) return false;
+    const TowersWord& then = word_of(*batch.silent_from);
+    return then.zone_claims.contains(batch.host) && !then.refutes_zone_claim_of(batch.host) &&
+           word_of(batch.segment).refutes_zone_claim_of(batch.host);
+  }
+
   bool presumes_in_vain(const Batch& batch) {
     if (batch.presumes_feed_after == 0) return false;
     const std::uint32_t last = clamped(batch.segment + 1 + kSentAhead / times_.frame_length());
@@ -89,7 +97,7 @@ void doubt_edges_of_cuts(const RunSettings& settings, std::span<Batch> batches,
       batch.excuse = Excuse::kNone;
       batch.collectors = batch.silent_collectors = 0;
       batch.partly_away = true;
-    } else if (around.follows_a_cut(batch)) {
+    } else if (around.follows_a_cut(batch) || around.follows_a_zones_cut(batch)) {
       const RangeSet& slots = batch.missing_slots.empty() ? block : batch.missing_slots;
       if (slots.shared_with(unwitnessed_slots(batches, budget)).empty()) batch.partly_away = true;
     }

@@ -242,6 +242,8 @@ struct Batch {
   // It has no excuse, since some collectors answered it. It asked these in vain for as long as a
   // cut with relays takes, so the others may have been cut off along with it.
   CollectorSet silent_collectors = 0;
+  // Their silence struck a working feed, and this was the first segment to be sent in it.
+  std::optional<std::uint32_t> silent_from;
   // It has no excuse, but had been cut off. It then heard a collector again, and the slots were
   // lost before its next bundle came. So the cut may have healed link by link.
   struct LastCut {

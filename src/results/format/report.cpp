@@ -175,42 +175,43 @@ std::uint32_t first_number_for(const Incarnation& mark) {
 
 Batch unseal_batch(const Report& report) {
   const auto sealed = open<wire::SealedBatch>(report);
-  return {.run = report.key.run,
-          .host = report.key.host,
-          .incarnation = flipped_if(sealed.is_draft(), report.key.incarnation),
-          .segment = report.key.segment,
-          .outcomes = unpack_outcomes(sealed),
-          .plans_heard = {sealed.plans_heard().begin(), sealed.plans_heard().end()},
-          .missing_slots = from_stored(sealed.missing_slots()),
-          .excuse = unpack_excuse(sealed),
-          .partly_away = sealed.partly_away(),
-          .collectors = sealed.collectors(),
-          .silent_collectors = sealed.silent_collectors(),
-          .last_cut = {sealed.last_cut_collectors(), sealed.last_cut_segment()},
-          .presumes_feed_after = sealed.presumes_feed_after(),
-          .had_feed_after = sealed.had_feed_after(),
-          .lagged = sealed.lagged(),
-          .overdue = sealed.overdue(),
-          .collectors_heard = sealed.collectors_heard(),
-          .storing = sealed.collectors_heard() & ~sealed.not_storing(),
-          .heard_beside_towers = sealed.heard_beside_towers(),
-          .doubt = up_to(Doubt::kPauseOutOfTurn, sealed.doubt()),
-          .unconfirmed = unpack_unconfirmed(sealed),
-          .witness_evidence = format_of(report) == 1
-                                  ? std::optional(unpack_witness_evidence(sealed))
-                                  : std::nullopt,
-          .receiver_restarts = sealed.receiver_restarts(),
-          .slowest_resume = sealed.slowest_resume(),
-          .cpu_time = Duration(sealed.cpu_ns()),
-          .decode_times = unpack(sealed.decode_times()),
-          .latencies = unpack(sealed.latencies()),
-          .feed_delays = unpack(sealed.feed_delays()),
-          .acknowledgement_times = unpack(sealed.acknowledgement_times()),
-          .children = from_stored(sealed.children()),
-          .crashed_seats = from_stored(sealed.crashed_seats()),
-          .short_of_memory = sealed.short_of_memory(),
-          .is_draft = sealed.is_draft(),
-          .format = format_of(report)};
+  return {
+      .run = report.key.run,
+      .host = report.key.host,
+      .incarnation = flipped_if(sealed.is_draft(), report.key.incarnation),
+      .segment = report.key.segment,
+      .outcomes = unpack_outcomes(sealed),
+      .plans_heard = {sealed.plans_heard().begin(), sealed.plans_heard().end()},
+      .missing_slots = from_stored(sealed.missing_slots()),
+      .excuse = unpack_excuse(sealed),
+      .partly_away = sealed.partly_away(),
+      .collectors = sealed.collectors(),
+      .silent_collectors = sealed.silent_collectors(),
+      .silent_from = sealed.has_silent_from() ? std::optional(sealed.silent_from()) : std::nullopt,
+      .last_cut = {sealed.last_cut_collectors(), sealed.last_cut_segment()},
+      .presumes_feed_after = sealed.presumes_feed_after(),
+      .had_feed_after = sealed.had_feed_after(),
+      .lagged = sealed.lagged(),
+      .overdue = sealed.overdue(),
+      .collectors_heard = sealed.collectors_heard(),
+      .storing = sealed.collectors_heard() & ~sealed.not_storing(),
+      .heard_beside_towers = sealed.heard_beside_towers(),
+      .doubt = up_to(Doubt::kPauseOutOfTurn, sealed.doubt()),
+      .unconfirmed = unpack_unconfirmed(sealed),
+      .witness_evidence =
+          format_of(report) == 1 ? std::optional(unpack_witness_evidence(sealed)) : std::nullopt,
+      .receiver_restarts = sealed.receiver_restarts(),
+      .slowest_resume = sealed.slowest_resume(),
+      .cpu_time = Duration(sealed.cpu_ns()),
+      .decode_times = unpack(sealed.decode_times()),
+      .latencies = unpack(sealed.latencies()),
+      .feed_delays = unpack(sealed.feed_delays()),
+      .acknowledgement_times = unpack(sealed.acknowledgement_times()),
+      .children = from_stored(sealed.children()),
+      .crashed_seats = from_stored(sealed.crashed_seats()),
+      .short_of_memory = sealed.short_of_memory(),
+      .is_draft = sealed.is_draft(),
+      .format = format_of(report)};
 }
 
 SendRecord unseal_send_record(const Report& report) {
@@ -297,6 +298,7 @@ Report seal(const Batch& batch) {
   sealed.set_partly_away(batch.partly_away);
   sealed.set_collectors(batch.collectors);
   sealed.set_silent_collectors(batch.silent_collectors);
+  if (batch.silent_from) sealed.set_silent_from(*batch.silent_from);
   sealed.set_last_cut_collectors(batch.last_cut.collectors);
   sealed.set_last_cut_segment(batch.last_cut.segment);
   sealed.set_short_of_memory(batch.short_of_memory);

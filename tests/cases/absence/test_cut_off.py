@@ -319,3 +319,18 @@ def test_a_zone_cut_off_with_its_tower_and_collector_is_absent():
         and absent == {(0, "cut_off"), (1, "cut_off")},
         summary(verdict),
     )
+
+
+@fault_case("V340")
+def test_a_zone_whose_collector_rejoins_first_has_no_sure_miss():
+    """A host is cut off along with a collector, whose links heal 5 s before the host's.
+
+    With --control, they heal together.
+    """
+    cluster = LabCluster(2).start()
+    outside = [name for name in cluster.lab.nodes if name not in ("host-1", "collector-1")]
+    cuts = on("host-1", Kind.CUT, 0.3, 10.3, *outside)
+    cuts += on("collector-1", Kind.CUT, 0.3, 10.3 if CONTROL else 5.3, *outside)
+    verdict = cluster.rehearse("run", cuts, "--segments=11", "--set=spread_ms=0")
+    cluster.tell("run", verdict)
+    conclude(not verdict["causes"].get("feed"), summary(verdict))

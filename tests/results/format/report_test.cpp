@@ -25,6 +25,7 @@ Batch eventful_batch() {
   batch.excuse = Excuse::kCutWithRelays;
   batch.collectors = 0b110;
   batch.silent_collectors = 0b100;
+  batch.silent_from = 0;
   batch.last_cut = {0b101, 3};
   batch.unconfirmed = {4, Instant(9s), 0b10};
   batch.lagged = batch.overdue = true;
