@@ -104,6 +104,18 @@ def test_a_frame_that_is_lost_before_a_key_frame_is_noticed():
     conclude(status == (0 if frames == 125 else 2), f"status {status} for {frames} of 125 frames")
 
 
+@case("V407")
+def test_a_cut_frame_is_noticed_after_a_copy_into_mp4():
+    hevc = "libx265 -x265-params log-level=none:pools=none:open-gop=0:scenecut=0"
+    ffmpeg(f"-f lavfi -i testsrc2=s=256x128:r=10:d=3 -c:v {hevc} -bf 0 -g 10 a.ts")
+    whole = (TMP / "a.ts").read_bytes()
+    starts = [at for at in range(0, len(whole), 188) if whole[at + 1 : at + 3] == b"\x41\x00"]
+    (TMP / "a.ts").write_bytes(whole[: starts[25] + 2 * 188])
+    ffmpeg("-i a.ts -c copy a.mp4")
+    done = call("import", "a.ts" if CONTROL else "a.mp4", "--out=v")
+    conclude("cut short" in done.stderr, f"status {done.returncode} for a cut last frame")
+
+
 @case("V88")
 def test_a_long_frame_does_not_put_renditions_out_of_step():
     """A screen's recording has no frames from 1.1 s to 2.8 s. A plain transcode fills that gap."""
