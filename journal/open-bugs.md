@@ -23,6 +23,7 @@ Testers saw each of these once, or only read it. Nobody has repeated them.
 - A start that hangs for 6 s before the node's first log line counts as `down`, and not as slow.
 - With segments of 0.25 s or less and a busy back end, `paused` runs on for up to 0.8 s past the waking.
 - A run that was replaced under 0.5.0 or 0.6.0 blames hosts for segments that never aired.
+- Layered AV1 with a packet for each layer is imported on one core, where its pieces pass their check, and refused on more. So the test of that refusal needs two cores.
 - A hanging disk takes up to 13 s to show in `status`.
 - With costly codes on busy cores, `run --cluster` gave no answer in 120 s. A small scenario with bursts on top of fading at 30 Hz took 333 s to plan.
 - Under systemd, `DynamicUser` may remove the word of failed starts from `/dev/shm`.
