@@ -12,9 +12,13 @@ each first. Where a fix left something over, the end of its file says what.
 - [V355](bugs/V355-host-begins-in-the-past.md),
   [V268](bugs/V268-even-fades-slow-a-refusal.md)
 
+## Shown only with an earlier release's program
+
+- [V423](bugs/V423-fetch-spoils-a-run-that-0.6-stopped.md): After the collectors are restored, a fetch puts doubt into a run that 0.6.0 stopped
+
 ## Leads
 
-Testers saw each of these once, or only read it. Nobody has repeated them.
+Testers saw most of these once, or only read them. None has been traced. The [last tests](tests-of-11b067f0/) list more.
 
 - Restoring a mid-run backup of every node can give `cut_off` rows to phones that had decoded. It did not in 18 tries, with nodes stopped in several orders and restored after the run.
   One had such rows before the restore, on hosts that outlived the back end by 3 s. That is the rule for decodes that no reading confirms.
@@ -24,6 +28,7 @@ Testers saw each of these once, or only read it. Nobody has repeated them.
 - With segments of 0.25 s or less and a busy back end, `paused` runs on for up to 0.8 s past the waking.
 - A run that was replaced under 0.5.0 or 0.6.0 blames hosts for segments that never aired.
 - Layered AV1 with a packet for each layer is imported on one core, where its pieces pass their check, and refused on more. So the test of that refusal needs two cores.
+- The operator and both towers froze with their clocks, and a host was killed 2.5 s after the thaw. In 3 of 14 runs, it had sure `feed` misses to the run's end. It did so before the fix of V356 too.
 - A hanging disk takes up to 13 s to show in `status`.
 - With costly codes on busy cores, `run --cluster` gave no answer in 120 s. A small scenario with bursts on top of fading at 30 Hz took 333 s to plan.
 - Under systemd, `DynamicUser` may remove the word of failed starts from `/dev/shm`.
