@@ -110,6 +110,8 @@ class Batch:
     overdue: bool
     # It stands in for a batch that its host did not live to seal.
     is_draft: bool = False
+    # Its process began in the past, so it counts only if its host has no other.
+    stands_for_a_gap: bool = False
 
     @staticmethod
     def unseal(host: int, incarnation: int, report: bytes) -> "Batch":
@@ -122,9 +124,8 @@ class Batch:
         absent = np.frombuffer(sealed.absences or bytes(len(layers)), np.uint8) != 0
         lacked_slots = bool(sealed.missing_slots.runs)
         plans = list(sealed.plans_heard)
-        return Batch(
-            host, incarnation, layers, absent, plans, lacked_slots, sealed.overdue, sealed.is_draft
-        )
+        flags = sealed.overdue, sealed.is_draft, sealed.stands_for_a_gap
+        return Batch(host, incarnation, layers, absent, plans, lacked_slots, *flags)
 
 
 def _unsigned(number: int) -> int:

@@ -383,6 +383,7 @@ void HostRun::note_absences(Batch& batch, const Turn& turn) {
   if (turn.segment < gap_end_) {
     std::ranges::fill(batch.outcomes, Outcome{0, gap_cause_});
     batch.doubt = gap_cause_ == Cause::kInDoubt ? Doubt::kPauseOutOfTurn : Doubt::kNone;
+    batch.stands_for_a_gap = true;
     return;
   }
   batch.mark_absent(own_absence_in(turn));

@@ -42,6 +42,8 @@ SegmentOutcomes Rulings::on(std::uint32_t segment, SegmentClaims claims,
   earlier.erase(earlier.lower_bound(kOldestFormatOfTodaysRule), earlier.end());
   const std::uint32_t budget = settings_.scenario.budget;
   settle_drafts(claims.batches);
+  // Before the weighing, in which they would pass for hosts that listened in vain.
+  const std::vector<Batch> false_gaps = extract_false_gaps(claims.batches);
   WhileDown while_down;
   if (earlier == std::set{1}) {
     apply_witness_rule(settings_.scenario, claims.batches, [&](std::uint32_t later) {
@@ -67,6 +69,7 @@ SegmentOutcomes Rulings::on(std::uint32_t segment, SegmentClaims claims,
   }
   SegmentOutcomes outcomes =
       merge(settings_, segment, std::move(claims.batches), absences_.gaps(), while_down);
+  for (const Batch& batch : false_gaps) outcomes.add_figures_of(batch);
   if (lost_) add_lost_hosts(claims.towers.sightings, while_down, outcomes);
   outcomes.of_earlier_release = !earlier.empty();
   for (const auto& [host, segments] : absences_.slow_resumes()) {

@@ -310,6 +310,9 @@ struct Batch {
 
   // It was saved as the turn ended, and its process ended before the seal. See drafts.h.
   bool is_draft = false;
+  // Its process began in the past, and the segment may have been over before it started. So the
+  // outcomes say only what became of the gap, if there was one. See merge.h.
+  bool stands_for_a_gap = false;
 
   int format = kReportFormat;
 

@@ -211,6 +211,7 @@ Batch unseal_batch(const Report& report) {
       .crashed_seats = from_stored(sealed.crashed_seats()),
       .short_of_memory = sealed.short_of_memory(),
       .is_draft = sealed.is_draft(),
+      .stands_for_a_gap = sealed.stands_for_a_gap(),
       .format = format_of(report)};
 }
 
@@ -325,6 +326,7 @@ Report seal(const Batch& batch) {
   if (!batch.crashed_seats.empty())
     *sealed.mutable_crashed_seats() = to_stored(batch.crashed_seats);
   sealed.set_is_draft(batch.is_draft);
+  sealed.set_stands_for_a_gap(batch.stands_for_a_gap);
   return wrap({batch.run, batch.host, flipped_if(batch.is_draft, batch.incarnation), batch.segment},
               sealed.SerializeAsString(), batch.format);
 }

@@ -28,11 +28,31 @@ void take(Batch batch, HostOutcomes& host) {
   host.missing_slots.add(batch.missing_slots);
   host.children.add(batch.children);
   host.crashed_seats.add(batch.crashed_seats);
-  host.slowest_resume = std::max(host.slowest_resume, batch.slowest_resume);
   host.doubt = std::max(host.doubt, batch.doubt);
 }
 
 }  // namespace
+
+void SegmentOutcomes::add_figures_of(const Batch& batch) {
+  plans_heard.insert(batch.plans_heard.begin(), batch.plans_heard.end());
+  measurements.add(batch);
+  HostOutcomes& host = hosts[batch.host];
+  host.slowest_resume = std::max(host.slowest_resume, batch.slowest_resume);
+}
+
+std::vector<Batch> extract_false_gaps(std::vector<Batch>& batches) {
+  if (std::ranges::none_of(batches, &Batch::stands_for_a_gap)) return {};
+  std::set<std::uint32_t> played;
+  for (const Batch& batch : batches) {
+    if (!batch.stands_for_a_gap) played.insert(batch.host);
+  }
+  std::vector<Batch> false_gaps;
+  for (Batch& batch : std::exchange(batches, {})) {
+    const bool is_false = batch.stands_for_a_gap && played.contains(batch.host);
+    (is_false ? false_gaps : batches).push_back(std::move(batch));
+  }
+  return false_gaps;
+}
 
 bool fits(const Batch& batch, const RunSettings& settings) {
   std::uint8_t highest = 0;
@@ -50,8 +70,7 @@ SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
                       WhileDown while_down) {
   SegmentOutcomes merged{.segment = segment, .hosts = std::vector<HostOutcomes>(settings.hosts)};
   for (Batch& batch : batches) {
-    merged.plans_heard.insert(batch.plans_heard.begin(), batch.plans_heard.end());
-    merged.measurements.add(batch);
+    merged.add_figures_of(batch);
     HostOutcomes& host = merged.hosts[batch.host];
     take(std::move(batch), host);
   }

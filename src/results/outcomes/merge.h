@@ -56,6 +56,9 @@ struct SegmentOutcomes {
   Measurements measurements;
   bool of_earlier_release = false;
 
+  // What a batch tells of its process, whether or not its outcomes count.
+  void add_figures_of(const Batch& batch);
+
   // Nothing if it is unreported.
   std::optional<Outcome> at(HostSeat place) const {
     const std::vector<Outcome>& seats = hosts[place.host].seats;
@@ -65,6 +68,9 @@ struct SegmentOutcomes {
 
 // Whether the batch has a host of the run, that host's seats, and only the run's layers and slots.
 bool fits(const Batch& batch, const RunSettings& settings);
+
+// Takes out those that stand for a gap which another batch of their host shows to be none.
+std::vector<Batch> extract_false_gaps(std::vector<Batch>& batches);
 
 // Every batch must fit. Their order changes no phone's layer or presence.
 //

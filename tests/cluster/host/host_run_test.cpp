@@ -471,12 +471,14 @@ TEST_F(LeapAfterAStartTest, LengthensTheGapOfAFailure) {
   follows_a_failure = true;
   began_on_time = false;
   EXPECT_THAT(outcomes_with_a_leap_at(1100ms), Each(Outcome{0, Cause::kFailed}));
+  EXPECT_TRUE(batches.at(50).stands_for_a_gap);
   EXPECT_THAT(batches, Each(Field(&Batch::excuse, Excuse::kNone)));
 }
 
 TEST_F(LeapAfterAStartTest, LeavesAnyOtherGapInDoubt) {
   began_on_time = false;
   EXPECT_THAT(outcomes_with_a_leap_at(1100ms), Each(Outcome{0, Cause::kInDoubt}));
+  EXPECT_TRUE(batches.at(50).stands_for_a_gap);
 }
 
 TEST_F(LeapAfterAStartTest, IsNoFailureOnceTheHostHasHadATurn) {
@@ -489,6 +491,7 @@ TEST_F(LeapAfterAStartTest, IsAPauseIfTheClockWasRightAtFirst) {
   follows_a_failure = true;
   EXPECT_THAT(outcomes_with_a_leap_at(1100ms), Each(Not(absent(Absence::kPresent))));
   EXPECT_EQ(batches.at(50).excuse, Excuse::kPause);
+  EXPECT_FALSE(batches.at(50).stands_for_a_gap);
 }
 
 TEST_F(HostRunTest, WhatNobodyConfirmedSaysSoAndAReadingAfterTheRunIsReported) {

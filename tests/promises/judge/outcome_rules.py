@@ -77,7 +77,10 @@ class SegmentCheck:
         # Where incarnations overlap, present counts over absent, and then the lower layer.
         nothing, absent = 0xFFFF, 0x100
         ranks = np.full(len(self._excuses), nothing)
+        played = {batch.host for batch in batches if not batch.stands_for_a_gap}
         for batch in batches:
+            if batch.stands_for_a_gap and batch.host in played:
+                continue
             # A draft's key has the complement of its incarnation, and it gives way to its batch.
             if batch.is_draft and (batch.host, batch.incarnation ^ 2**64 - 1) in stored:
                 continue

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "results/evidence/missing_slots.h"
+#include "results/outcomes/outcome_reader.h"
 #include "support/stored_run.h"
 
 namespace layercast {
@@ -44,6 +45,29 @@ TEST_F(MergeTest, AHostThatWasDownIsNotAbsentFromWhatWasOffAir) {
   gaps[0] = {.down = RangeSet({0, 1})};
   EXPECT_EQ(merge(two_hosts(), 0, {theirs}, gaps, {kOffAir}).hosts.front().seats,
             std::vector(4, kOffAir));
+}
+
+TEST(ABatchThatStandsForAGap, CountsOnlyIfItsHostHasNoOther) {
+  constexpr Outcome kFailed{0, Cause::kFailed};
+  StoredRun run;
+  std::vector<Batch> batches{run.batch(0, 0), run.batch(0, 1, kPaused), run.batch(0, 2),
+                             run.batch(1, 3)};
+  batches[2].is_draft = true;
+  for (std::uint32_t segment = 0; segment < 4; ++segment) {
+    Batch& gap = batches.emplace_back(run.batch(0, segment, kFailed));
+    gap.incarnation = 2;
+    gap.stands_for_a_gap = true;
+    gap.slowest_resume = 3;
+  }
+  run.store(batches);
+
+  OutcomeReader reader(run.directory());
+  std::uint32_t segment = 0;
+  for (const Outcome expected : {kBothLayers, kPaused, kBothLayers, kFailed}) {
+    const HostOutcomes host = reader.read(segment++).hosts[0];
+    EXPECT_EQ(host.seats, std::vector(4, expected));
+    EXPECT_EQ(host.slowest_resume, 3);
+  }
 }
 
 }  // namespace

@@ -1,0 +1,48 @@
+"""A host that begins in the past does not replace what its predecessor reported."""
+
+import signal
+import time
+
+from cases.harness.case import CONTROL, conclude, need
+from cases.harness.cluster import FORTY_PHONES, STORES, small_cluster
+from cases.harness.commands import rows
+from cases.harness.shim import OwnClock
+from cases.marks import fault_case
+
+FREEZE = 6
+
+
+@fault_case("V413")
+def test_acknowledged_outcomes_outlast_a_stale_tower():
+    """Tower 1 freezes with its clock. As it thaws, host 1 is replaced on an empty disk, and all
+    others who know the time pause for 0.8 s. Segments 2 to 5 were acknowledged long before.
+
+    With --control, the tower's clock goes on while it is stopped.
+    """
+    clock = OwnClock()
+    cluster = small_cluster(2, FORTY_PHONES, prefix=lambda n: clock.prefix * (n == "tower-1"))
+    run = cluster.start().serving().run("match", "--segments=12", "--wait=3").on_air()
+    run.at(1.5)
+    cluster.signal(signal.SIGSTOP, "tower-1")
+    time.sleep(FREEZE + 0.01)
+    clock.put_forward(0 if CONTROL else -FREEZE)
+    cluster.await_reports()
+    before = [row for row in rows(run.out) if row.phone % 2 == 0 and row.layer > 0]
+    need(before, "nothing was reported")
+    others = ("tower-2", "host-2", *STORES)
+    run.process.send_signal(signal.SIGSTOP)
+    cluster.signal(signal.SIGSTOP, *others)
+    cluster.kill("host-1")
+    cluster.wipe("host-1")
+    cluster.start("host-1")
+    cluster.signal(signal.SIGCONT, "tower-1")
+    time.sleep(0.8)
+    cluster.signal(signal.SIGCONT, *others)
+    run.process.send_signal(signal.SIGCONT)
+    run.result()
+    after = {row[:2]: row for row in rows(run.out)}
+    changed = [after.get(row[:2]) for row in before if after.get(row[:2]) != row]
+    conclude(
+        not changed,
+        f"{run.verdict}; {len(changed)} of {len(before)} exported decodes changed: {changed[:1]}",
+    )
