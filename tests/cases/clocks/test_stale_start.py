@@ -1,15 +1,18 @@
-"""A host that begins in the past does not replace what its predecessor reported."""
+"""A host that begins in the past changes nothing that its predecessor did."""
 
+import resource
 import signal
 import time
 
-from cases.harness.case import CONTROL, conclude, need
+from cases.harness.case import CONTROL, conclude, need, wait_for
 from cases.harness.cluster import FORTY_PHONES, STORES, small_cluster
 from cases.harness.commands import rows
+from cases.harness.processes import children, send
 from cases.harness.shim import OwnClock
 from cases.marks import fault_case
 
 FREEZE = 6
+SHORTER_FREEZE = 4
 
 
 @fault_case("V413")
@@ -45,4 +48,38 @@ def test_acknowledged_outcomes_outlast_a_stale_tower():
     conclude(
         not changed,
         f"{run.verdict}; {len(changed)} of {len(before)} exported decodes changed: {changed[:1]}",
+    )
+
+
+@fault_case("V414")
+def test_a_kill_before_the_correction_does_not_hide_a_crash():
+    """Tower 1 freezes with its clock, and thaws as host 1 crashes. All others who know the time
+    pause meanwhile. The host's next process takes the tower's time, and is then killed.
+
+    With --control, the tower's clock goes on while it is stopped.
+    """
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    clock = OwnClock()
+    cluster = small_cluster(2, FORTY_PHONES, prefix=lambda n: clock.prefix * (n == "tower-1"))
+    run = cluster.start().serving().run("match", "--segments=11", "--wait=3").on_air()
+    run.at(1.5)
+    cluster.signal(signal.SIGSTOP, "tower-1")
+    time.sleep(SHORTER_FREEZE + 0.01)
+    clock.put_forward(0 if CONTROL else -SHORTER_FREEZE)
+    others = ("tower-2", "host-2", *STORES)
+    run.process.send_signal(signal.SIGSTOP)
+    cluster.signal(signal.SIGSTOP, *others)
+    send(children(cluster.nodes["host-1"].pid), signal.SIGABRT)
+    cluster.signal(signal.SIGCONT, "tower-1")
+    need(wait_for(lambda: cluster.log("host-1").count("the run time is") > 1, 3), "no time")
+    time.sleep(0.2)
+    cluster.kill("host-1")
+    cluster.signal(signal.SIGCONT, *others)
+    run.process.send_signal(signal.SIGCONT)
+    time.sleep(1.5)
+    cluster.start("host-1")
+    verdict = run.result()
+    conclude(
+        verdict["verdict"] != "kept",
+        f"{verdict['verdict']}; absent {verdict['absences']}; present {verdict['causes']}",
     )
