@@ -37,6 +37,7 @@ Testers saw most of these once, or only read them. None has been traced. The [la
 
 - [KA25](bugs/KA25-stalls-fail-cases.md): A stall of the machine can fail tests
 - [KA26](bugs/KA26-cases-beside-a-busy-neighbour.md): Some cases fail beside a busy neighbour
+- [V430](bugs/V430-redialling-case-needs-a-fast-machine.md): Case H11 can fail on a much slower machine
 - [KA27](bugs/KA27-margins-with-waves.md): Three schedules' margins were not counted again with waves
 - [KA28](bugs/KA28-fixes-without-a-test.md): Some fixes have no test that fails without them
 - [KA29](bugs/KA29-promise-check-left-gaps.md): The check of 0.6.0's promises left out the full crowd and several faults

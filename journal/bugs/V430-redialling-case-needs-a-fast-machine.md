@@ -1,6 +1,6 @@
 # V430: The case of dead towers needs a fast machine
 
-Status: fixed
+Status: open, with no case
 Found by: a model's test of 11b067f0, on cores of which another process took 30%.
 
 ## How it showed
@@ -12,9 +12,10 @@ Case [H11](H11-missed-while-towers-dead.md) said that its bug showed: 2,360 outc
 The case forces 30 hosts on each core, and counted every `missed` as its bug. In a second run, all of them lay in segments 4 and 15, just before and after the outage.
 Those blocks were sent, and the hosts' search for a tower took the cores from their phones. So `missed` was true.
 
-## Fix
+## What was tried
 
-The case has 20 hosts on each core, and the same limit. Besides, it now allows no `missed` at all in segments 6 to 11, which no tower sent.
+84a8bc5a gave the case 20 hosts on each core, under the same limit. We undid that: a lighter load is less strict, and the misses come from the hosts' own search.
+One part stays. The case now allows no `missed` at all in segments 6 to 11, which no tower sent.
 
 These are single runs on six cores. The old limit is a fiftieth of `off_air`. The last column is the same run, exported by a program without H11's fix.
 
@@ -29,9 +30,10 @@ These are single runs on six cores. The old limit is a fiftieth of `off_air`. Th
 
 We did not derive the hosts from a measurement. `run` prices a host by constants, so it has no figure of the machine's speed for them.
 
-## Cost
+## What is left
 
-On a much faster machine no host would starve, and the case could not see its bug. That now comes sooner. `MissingSlots.AreOffAirOnAStarvedHostIfSomeWereNotSent` needs no load.
+The case can fail on a machine that is about 30% slower than this one. On a much faster one no host would starve, and it could not see its bug.
+`MissingSlots.AreOffAirOnAStarvedHostIfSomeWereNotSent` needs no load.
 
 We feared for [J31](J31-redialling-live-spares.md), which names this case. But with its longer trial of live spares taken out, the old load passed too, with 80 `missed`.
 `Sizing.HostsThatOutweighTheBackEndKeepEveryCore` guards what the case once caught in the fix of [H12](H12-restarts-take-the-phones-cores.md).

@@ -119,12 +119,11 @@ def test_paused_hosts_are_off_air_too():
 @fault_case("H11", cores=6)
 def test_dead_towers_are_not_blamed_on_redialling():
     """While both towers are dead, the cause must be `off_air`, and not the hosts' own
-    redialling. They are enough to starve each other as they search, yet few enough to play the
-    blocks before and after the outage on a slow machine.
+    redialling.
     """
     scenario = "segments = 16\n" + STAND
     towers = fault(3, "kill", "tower-1", 10) + fault(3, "kill", "tower-2", 10)
-    hosts = 20 * few_cores()
+    hosts = 30 * few_cores()
     options = ["--hosts", hosts, "--phones", 40 * hosts, "--force"]
     run = Run("dead", scenario + towers, *options)
     causes, counts = harm(run.result()), run.counts()
