@@ -13,7 +13,7 @@ The check of [V320](V320-name-with-a-blank.md) looked only for a reading that ha
 
 ## Fix
 
-A row is refused if the cell that would be read stands in another column on either side, and the table is aligned: in every row, all headings but one have a cell that is flush with them.
+A row is refused if the cell that would be read stands in another column on either side, and the table is aligned: some row is padded, and in every row the cells and headings are flush but for one of each.
 
 We generated 2,420 aligned tables with an empty cell and a cell with a blank, and 9,000 full ones, of which 6,000 were ragged.
 
@@ -24,13 +24,14 @@ We generated 2,420 aligned tables with an empty cell and a cell with a blank, an
 | Also if all the row's cells but one are flush with a heading, and gutters part all headings (86b4cb7d) | 0 | 28 |
 | The same without those gutters, which [V404](V404-heading-with-a-blank.md) lacks | 0 | 144 |
 | The same, if all rows are so | 0 | 52 |
-| Also if, in all rows, all headings but one are met | 0 | 39 |
+| Also if, in all rows, all headings but one are met (f58e7a67) | 0 | 39 |
+| Both of those last two, and [only with padding](V475-plain-log-is-refused.md) | 0 | 34 |
 
 We chose the last, which is the cheapest that covers V404. The second is in [a patch](../tables-one-flush-cell.patch). The generator made no centred columns.
 
 ## Cost
 
-18 more of the 6,000 ragged tables are refused, since they look shifted by chance. Quotes settle it.
+13 more of the 6,000 ragged tables are refused, since they look shifted by chance. Quotes settle it.
 Tables whose cells are not flush with their headings stay under [V365](V365-empty-cell-that-leaves-no-mark.md).
 
 ## Test

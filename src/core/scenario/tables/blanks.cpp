@@ -89,13 +89,18 @@ class Gutters {
   std::optional<Extent> column_;  // In a line with a gutter between every two cells.
 };
 
-// Whether all headings but one have a cell that is flush with them. The first alone shows nothing,
+// How many of the cells are flush with none of the others.
+std::ptrdiff_t count_astray(std::span<const Extent> cells, const std::vector<Extent>& others) {
+  return std::ranges::count_if(
+      cells, [&](const Extent& cell) { return !has_a_cell_flush_with(others, cell); });
+}
+
+// Whether cells and headings are flush, but for one of each. The first heading alone shows nothing,
 // since ragged rows begin there too.
 bool is_aligned(const std::vector<Extent>& line, const std::vector<Extent>& headings) {
-  const auto is_met = [&](const Extent& heading) { return has_a_cell_flush_with(line, heading); };
-  return line.size() == headings.size() &&
-         std::ranges::count_if(headings, std::not_fn(is_met)) <= 1 &&
-         std::ranges::any_of(std::span(headings).subspan(1), is_met);
+  return line.size() == headings.size() && count_astray(line, headings) <= 1 &&
+         count_astray(headings, line) <= 1 &&
+         count_astray(std::span(headings).subspan(1), line) < std::ssize(headings) - 1;
 }
 
 }  // namespace
@@ -112,16 +117,19 @@ void Table::check_blanks(std::size_t column) const {
   }
   const Gutters with_headings(top, lines, headings.size(), column);
   Gutters gutters = with_headings;
+  const std::vector<bool> padded = padded_cells(lines, headings.size());
   std::vector<bool> may_hold_names(column, true);
   if (!gutters.show_the_column()) {
     // A comment's mark may have pushed the headings aside. But ragged rows have gutters by chance.
     gutters = Gutters({}, lines, headings.size(), column);
-    may_hold_names = padded_cells(lines, column);
+    may_hold_names = padded;
   }
 
-  // A ragged table has some aligned rows by chance.
-  const bool is_trusted = std::ranges::all_of(
-      lines, [&](std::string_view line) { return is_aligned(extents_in(line), top); });
+  // A ragged table has some aligned rows by chance, and a plain log of fixed widths may have all.
+  const bool is_trusted = std::ranges::any_of(padded, std::identity()) &&
+                          std::ranges::all_of(lines, [&](std::string_view line) {
+                            return is_aligned(extents_in(line), top);
+                          });
 
   for (std::size_t row = 0; row < lines.size(); ++row) {
     const std::vector<Extent> own = extents_in(lines[row]);

@@ -137,6 +137,8 @@ TEST(TableShape, AFullLogIsRead) {
            "iface SINR rssi\nwlan0 12  -80\nwlan0 2 -100\n",
            "tech SINR CQI\nLTE 12 9 \nLTE 2 3\n",
            "technology SINR rssi\nNR-NSA 12     -100\nLTE 2     -100\n",
+           "lat SINR rsrp pci\n51.50000 012 -80 301\n51.50001 2.0 -80 301\n",
+           "technology SINR\nLTE 12\nLTE 2\n",
            "tech SINR cell\nLTE 12 A4DF\nLTE 2 4021\n",
        })
     EXPECT_EQ(seats(text), "[12, 2]") << text;
