@@ -517,14 +517,18 @@ void Reporter::mark_if_forgotten() {
     return one->is_open() && one->peer_holds().runs.contains(key->run);
   };
   if (!key || std::ranges::none_of(collectors_, has_answered)) return;
+  const auto mark_all = [&](std::optional<IncarnationId> watcher) {
+    for (const std::uint32_t whose : {kSupervisorWriter, kEveryHost}) {
+      const Incarnation::Unsaved lost{whose, {0, key->segment + 1}, random_id(), watcher};
+      submit(Incarnation{.run = key->run, .host = writer_, .unsaved = lost});
+    }
+  };
   if (is_tower() && !std::ranges::all_of(collectors_, has_answered)) {
     if (std::exchange(said_to_be_withheld_, key) == key) return;
-    const Incarnation::Unsaved so_far{
-        kEveryHost, {0, key->segment + 1}, random_id(), key->incarnation};
-    return submit(Incarnation{.run = key->run, .host = writer_, .unsaved = so_far});
+    return mark_all(key->incarnation);
   }
   if (is_tower()) spdlog::warn("all collectors have lost reports of run {:016x}", key->run);
-  mark_unsaved(key->run, kEveryHost, {0, key->segment + 1}, random_id(), /*has_ended=*/true);
+  mark_all(std::nullopt);
   progress_.note_acknowledged(std::nullopt);
 }
 

@@ -222,15 +222,29 @@ std::vector<Incarnation> incarnations_in(const ReportStore& store, RunId run) {
   return records;
 }
 
+bool tells_of_forgetting(const Incarnation& record) {
+  return record.unsaved &&
+         (record.unsaved->host == kEveryHost || record.unsaved->host == kSupervisorWriter);
+}
+
 Forgotten find_forgotten(const Holdings& holdings, std::span<const Incarnation> records) {
+  RangeSet recorded;
+  for (const auto& [writer, held] : holdings) {
+    if (writer.first >= kFirstTowerWriter) recorded.add(held);
+  }
   Forgotten forgotten;
   for (const Incarnation& record : records) {
-    if (!record.unsaved || record.unsaved->host != kEveryHost) continue;
+    if (!tells_of_forgetting(record)) continue;
     const Incarnation::Unsaved& lost = *record.unsaved;
     const auto held = lost.watcher ? holdings.find({record.host, *lost.watcher}) : holdings.end();
     if (held != holdings.end() && held->second.contains(lost.segments.end - 1)) continue;
-    (record.host >= kFirstTowerWriter ? forgotten.of_towers : forgotten.of_hosts)
-        .add(lost.segments);
+    const bool is_a_towers = record.host >= kFirstTowerWriter;
+    if (lost.host == kEveryHost) {
+      (is_a_towers ? forgotten.of_towers : forgotten.of_hosts).add(lost.segments);
+    } else if (is_a_towers || !RangeSet(lost.segments).without(recorded).empty()) {
+      // A host may have met one collector that lagged. Towers that kept their records know better.
+      forgotten.of_supervisors.add(lost.segments);
+    }
   }
   return forgotten;
 }

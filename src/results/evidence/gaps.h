@@ -14,14 +14,18 @@ namespace layercast::inline results {
 
 // In an Incarnation::Unsaved of a node which found that the collectors within its reach lacked its
 // last acknowledged report. A tower names that report's incarnation as the watcher until all three
-// have answered, and such a mark is void once the report turns up.
+// have answered, and such a mark is void once the report turns up. The node makes the same mark
+// of kSupervisorWriter, since no supervisor gives again what it has told.
 inline constexpr std::uint32_t kEveryHost = 0xffffffff;
 
 // The segments in which it proves no gap that collectors stored the reports of towers, or of hosts.
 struct Forgotten {
   RangeSet of_towers;
   RangeSet of_hosts;
+  // Those in which it proves nothing that no supervisor has told of a crash or a lifted fault.
+  RangeSet of_supervisors;
 };
+bool tells_of_forgetting(const Incarnation& record);
 Forgotten find_forgotten(const Holdings& holdings, std::span<const Incarnation> records);
 
 // The run's segments for which one host has no batch. No segment is in two of the sets.

@@ -5,6 +5,7 @@
 #include <bit>
 #include <set>
 
+#include "results/evidence/supervisors_word.h"
 #include "results/format/lead.h"
 
 namespace layercast::inline results {
@@ -94,7 +95,8 @@ class Inquest {
         settings_(settings),
         holdings_(holdings),
         sightings_of_(sightings_of),
-        towers_accounted_(segments_accounted_for(settings, holdings, records)) {
+        towers_accounted_(segments_accounted_for(settings, holdings, records)),
+        forgotten_(SupervisorsWord(holdings, records).may_be_lost) {
     for (const auto& [writer, held] : holdings) {
       const std::uint32_t tower = writer.first - kFirstTowerWriter;
       if (tower >= kTowerWriters) continue;
@@ -144,6 +146,8 @@ class Inquest {
     if (has_vanished && was_short_of_memory(host, segments, own)) {
       silence.death = Death::kInDoubt;
     }
+    silence.has_forgotten_end = forgotten_.contains(segments.begin) &&
+                                (has_vanished || may_have_returned(host, silence, is_unheard));
     silence.follows_a_goodbye = silence.death == Death::kKilled &&
                                 after_its_end.contains(segments.begin) &&
                                 unsaved_[host].shared_with(RangeSet(segments)).empty();
@@ -170,6 +174,15 @@ class Inquest {
 
   bool is_unseen_in(std::uint32_t segment, std::uint32_t host, const Silence& silence) {
     return silence.explained.contains(segment) || !is_seen(host, silence.death, seen_in(segment));
+  }
+
+  // With no record of a start. It can then have played segments whose rolls it had missed.
+  bool may_have_returned(std::uint32_t host, const Silence& silence, bool is_unheard) {
+    if (silence.segments.end == scenario_.segments && !is_unheard) return true;
+    for (std::uint32_t at = silence.segments.begin; at < silence.segments.end; ++at) {
+      if (!is_unseen_in(at, host, silence)) return true;
+    }
+    return false;
   }
 
   // Otherwise the links that followed a goodbye may be those of a process that left no record.
@@ -317,6 +330,7 @@ class Inquest {
   const Holdings& holdings_;
   const LostHosts::SightingsOf& sightings_of_;
   const RangeSet towers_accounted_;
+  const RangeSet forgotten_;
   std::array<RangeSet, kTowerWriters> recorded_by_;
   RangeSet recorded_;  // By either tower.
   RangeSet seated_;    // The others put their children on the roll, if they are on it themselves.
@@ -336,6 +350,7 @@ std::optional<WhileDown> outcome_in(const Silence& silence, std::uint32_t host,
   }
   if (silence.death == Death::kFailed) return WhileDown{{0, Cause::kFailed}};
   if (silence.death == Death::kInDoubt) return in_doubt(Doubt::kMemory);
+  if (silence.has_forgotten_end) return in_doubt(Doubt::kNoParent);
   if (silence.unfed.contains(segment) || seen.roll.heard.contains(as_searching(host))) {
     return in_doubt(Doubt::kFailedFeed);
   }

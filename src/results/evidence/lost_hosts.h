@@ -20,7 +20,8 @@
 //    has begun, or the host was still gone at the end. In a run's last seconds there is no time for
 //    a proof, and a tower's last roll is enough for that.
 // 4. After a death by its own fault, the host is `failed` wherever nobody fed it. One that vanished
-//    while it was short of memory is in doubt.
+//    while it was short of memory is in doubt, and so is one whose supervisor's word the
+//    collectors may have lost.
 //
 // All else stays unreported. journal/lost-hosts.md has the reasons.
 #pragma once
@@ -57,6 +58,8 @@ struct Silence {
   RangeSet explained;
   // Those of them that a failed feed may have lost anyway.
   RangeSet unfed;
+  // The collectors have lost reports of its time, which may have told of a crash or of a return.
+  bool has_forgotten_end = false;
   // No report of them is to be expected.
   bool is_final = false;
   // It begins just where a process that said goodbye ended, and no parent knows of a later batch.

@@ -17,6 +17,7 @@ struct SupervisorsWord {
     const Forgotten forgotten = find_forgotten(holdings, records);
     tells_of_every_fault = !records.empty() && !is_of_earlier_release &&
                            forgotten.of_towers.empty() && forgotten.of_hosts.empty();
+    if (!is_of_earlier_release) may_be_lost = forgotten.of_supervisors;
     for (const Incarnation& record : records) {
       if (!record.mark) continue;
       if (!record.mark->fault_lifted_at.empty()) lifted_at.insert(record.mark->fault_lifted_at);
@@ -28,6 +29,8 @@ struct SupervisorsWord {
   bool is_of_earlier_release;
   // As far as the reports reach. No supervisor gives again what the collectors have lost.
   bool tells_of_every_fault = false;
+  // See Forgotten::of_supervisors.
+  RangeSet may_be_lost;
   std::set<FaultRecord> faults;
   // See Incarnation::Mark::fault_lifted_at.
   std::set<std::string> lifted_at;

@@ -200,9 +200,15 @@ Sentences unseen_groups(const RunSettings& settings, const Verdict& verdict) {
 }
 
 Sentences lifted_faults(const RunSettings& /*settings*/, const Verdict& verdict) {
-  if (verdict.faults_lifted_at.empty()) return {};
-  return {fmt::format("Another command lifted the faults of {} before their time.",
-                      fmt::join(verdict.faults_lifted_at, ", "))};
+  if (!verdict.faults_lifted_at.empty()) {
+    return {fmt::format("Another command lifted the faults of {} before their time.",
+                        fmt::join(verdict.faults_lifted_at, ", "))};
+  }
+  if (verdict.faults_perhaps_lifted_at.empty()) return {};
+  return {fmt::format(
+      "The collectors have lost reports, so nothing here shows that the faults of {} were not "
+      "lifted before their time. The directory of `run` may show it.",
+      fmt::join(verdict.faults_perhaps_lifted_at, ", "))};
 }
 
 std::string unchecked_plans(const Verdict& verdict) {

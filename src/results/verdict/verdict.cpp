@@ -154,6 +154,28 @@ static RangeSet segments_cut_short(const RunSettings& settings, const ReadAhead&
   return RangeSet({first, scenario.segments});
 }
 
+// Where the collectors have lost reports, only a record that a fault has lasted shows that nobody
+// lifted it. That record is made by the last block, and says nothing of the time after it.
+static std::set<std::string> faults_perhaps_lifted(const Scenario& scenario, const Verdict& verdict,
+                                                   const RangeSet& forgotten) {
+  std::set<std::string> nodes;
+  if (forgotten.empty()) return nodes;
+  const std::uint32_t last = scenario.segments - 1;
+  for (std::uint32_t index = 0; index < scenario.faults.size(); ++index) {
+    const Fault& fault = scenario.faults[index];
+    if (fault.for_s <= 0 || fault.at_s >= to_seconds(scenario.deadline_of(last))) continue;
+    const auto record = verdict.log.faults.find(index);
+    const bool outlasts_blocks =
+        fault.at_s + fault.for_s > to_seconds(scenario.times().block_end(last));
+    const bool is_cleared =
+        record == verdict.log.faults.end()
+            ? verdict.knows_restarts  // The operator's log shows that it never struck.
+            : record->second.has_lasted && !(outlasts_blocks && forgotten.contains(last));
+    if (!is_cleared) nodes.insert(fault.node);
+  }
+  return nodes;
+}
+
 Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& progress) {
   const RunSettings& settings = run.settings();
   Verdict verdict;
@@ -205,6 +227,10 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   verdict.unexplained = faults.unexplained();
   verdict.damage = reader.damage();
   verdict.faults_lifted_at = supervisors.lifted_at;
+  if (extent == Extent::kWholeRun) {
+    verdict.faults_perhaps_lifted_at =
+        faults_perhaps_lifted(settings.scenario, verdict, supervisors.may_be_lost);
+  }
   verdict.lacks_plans &= extent == Extent::kWholeRun;
   rule(settings, verdict);
   add_omissions(settings, verdict);

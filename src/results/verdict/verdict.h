@@ -67,6 +67,8 @@ struct Verdict {
   RangeSet nobody_present;
   // The nodes whose faults another command lifted while the run was on air.
   std::set<std::string> faults_lifted_at;
+  // Those of whose faults the collectors may have lost that word.
+  std::set<std::string> faults_perhaps_lifted_at;
   std::uint32_t slowest_resume = 0;
   std::uint32_t slowest_host = 0;
   Damage damage;
@@ -95,7 +97,7 @@ struct Verdict {
 // 3. kBroken if a group reached its target less often than promised, leaving out the misses that
 //    are in doubt.
 // 4. kIncomplete if a group falls short only by those, or was never present, or a segment that was
-//    heard has no stored plan, or another command lifted a fault.
+//    heard has no stored plan, or another command lifted a fault, or may have.
 Verdict compute_verdict(const RunDirectory& run, Extent extent = Extent::kWholeRun,
                         const Progress& progress = no_progress);
 

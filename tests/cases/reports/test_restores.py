@@ -1,5 +1,7 @@
 """Nodes that are restored from a backup spoil nothing that the others have kept."""
 
+import os
+import signal
 import time
 
 from cases.harness.case import CONTROL, conclude, need, wait_for
@@ -11,7 +13,7 @@ from cases.harness.cluster import (
     TOWERS,
     small_cluster,
 )
-from cases.harness.commands import call, faults, rows, run_id
+from cases.harness.commands import call, faults, rows, run_id, sets, summary
 from cases.marks import fault_case
 
 
@@ -333,3 +335,72 @@ def test_nor_is_a_fault_untried_if_the_towers_are_restored_too():
     cluster.start().await_reports()
     headline = cluster.fetch("copy", "--wait=8").json["headline"]
     conclude("not tried" not in headline, headline)
+
+
+@fault_case("V420")
+def test_a_run_whose_fault_was_lifted_is_not_kept_after_the_collectors_are_restored():
+    """`stop` lifts it between the last block and its deadline.
+
+    With --control, the collectors keep their disks.
+    """
+    cluster = with_a_backup_of_the_collectors(2)
+    timing = sets(deadline_ms=8000, spread_ms=0)
+    run = cluster.run("drill", "--segments=4", *timing, faults((1, "kill", "tower-2", 100)))
+    run.on_air().at(5.5)
+    need(call("stop", cluster.path).returncode == 0, "stop failed")
+    run.wait()
+    run.at(13)
+    before = cluster.fetch("before").json
+    need("lifted_fault" in before["reason_kinds"], before["reasons"])
+    if not CONTROL:
+        restore_the_collectors(cluster)
+    after = cluster.fetch("after", "--wait=10").json
+    conclude("lifted_fault" in after["reason_kinds"], after["headline"])
+
+
+@fault_case("V421")
+def test_a_crashed_host_is_not_gone_after_the_collectors_are_restored():
+    """It runs under --once, aborts and stays away.
+
+    With --control, the collectors keep their disks.
+    """
+    cluster = small_cluster(3, FORTY_PHONES, supervised=False).start().serving()
+    cluster.stop(*COLLECTORS)
+    cluster.back_up(*COLLECTORS)
+    run = cluster.start().run("match", "--segments=12").on_air()
+    run.at(1)
+    os.kill(cluster.nodes["host-3"].pid, signal.SIGABRT)
+    before = run.result()
+    need(before["causes"]["failed"], summary(before))
+    if not CONTROL:
+        restore_the_collectors(cluster)
+    after = cluster.fetch("after", "--wait=10").json
+    conclude(not after["absences"].get("gone"), f"{summary(before)}\nthen {summary(after)}")
+
+
+@fault_case("V422")
+def test_a_restored_host_is_not_gone_from_what_it_played():
+    """It is stopped for a backup, and returns after the towers have sent the last block. It and
+    the collectors are restored after the run.
+
+    With --control, only the host is.
+    """
+    cluster = with_a_backup_of_the_collectors(3)
+    run = cluster.run("match", "--segments=12").on_air()
+    run.at(1)
+    cluster.stop("host-3")
+    cluster.back_up("host-3")
+    run.at(9.4)
+    cluster.start()
+    run.wait()
+    cluster.await_reports()
+    cluster.fetch("match")
+    played = {row[:2] for row in rows("match") if not row.absent and row.layer}
+    cluster.stop("host-3")
+    cluster.restore("host-3")
+    if not CONTROL:
+        restore_the_collectors(cluster)
+    cluster.start().serving()
+    verdict = cluster.fetch("after", "--wait=5").verdict
+    false = [row for row in rows("after") if row.absent and row[:2] in played]
+    conclude(not false, f"{verdict}; absent although they decoded: {false[:4]}")

@@ -24,7 +24,7 @@ class SilentHost : public testing::Test {
     const RunSettings settings{.scenario = {.segments = kSegments, .groups = {{.phones = 2}}},
                                .hosts = hosts};
     Holdings holdings;
-    holdings[{kFirstTowerWriter, 1}].add({0, kSegments});
+    holdings[{kFirstTowerWriter, 1}].add(recorded);
     std::vector<Gaps> gaps(settings.hosts);
     gaps[0].unreported.add({2, kSegments});
     const auto seen_in = [this](std::uint32_t at) { return at < first.size() ? first[at] : seen; };
@@ -34,6 +34,7 @@ class SilentHost : public testing::Test {
   }
 
   std::uint32_t hosts = 3;
+  Range recorded{0, kSegments};  // By a tower.
   std::vector<Sightings> first;  // By segment. All later ones have the next.
   Sightings seen;
   std::vector<Incarnation> records{Incarnation{.id = 1}};
@@ -101,6 +102,32 @@ TEST_F(SilentHost, IsNotGoneIfItsMemoryRanShortAfterItsLastBatch) {
   EXPECT_TRUE(is_gone_in(15));
   records.back().mark->short_of_memory_before = 2;
   EXPECT_FALSE(is_gone_in(15));
+}
+
+TEST_F(SilentHost, IsNotGoneIfTheCollectorsMayHaveLostTheWordOfItsCrash) {
+  records.push_back({.host = kFirstTowerWriter, .id = 9, .unsaved = {{kEveryHost, {0, 12}}}});
+  EXPECT_TRUE(is_gone_in(15)) << "a run that was stored with only this mark keeps its verdict";
+  records.back().unsaved = {kSupervisorWriter, {0, 2}};
+  EXPECT_TRUE(is_gone_in(15)) << "it vanished later";
+  records.back().unsaved = {kSupervisorWriter, {0, 12}};
+  EXPECT_FALSE(is_gone_in(15));
+  records.push_back({.id = 2, .mark = Incarnation::Mark{.end = Incarnation::Previous{1, 2}}});
+  EXPECT_FALSE(is_gone_in(19)) << "it said goodbye, but may have returned after the last block";
+  records.push_back(
+      {.host = kFirstTowerWriter, .id = 8, .mark = Incarnation::Mark{.last_roll = seen.roll}});
+  EXPECT_TRUE(is_gone_in(19));
+  first.resize(11, seen);
+  first.back().fed.add(Range::only(0));
+  EXPECT_FALSE(is_gone_in(9)) << "it was back for a while";
+}
+
+TEST_F(SilentHost, IsGoneIfOnlyAHostMissedAReportAndTheTowersKeptTheirRecords) {
+  records.push_back({.host = 1, .id = 9, .unsaved = {{kSupervisorWriter, {0, 12}}}});
+  EXPECT_TRUE(is_gone_in(15));
+  recorded = {10, kSegments};
+  EXPECT_FALSE(is_gone_in(15));
+  records.pop_back();
+  EXPECT_TRUE(is_gone_in(15));
 }
 
 TEST_F(SilentHost, MayBeFedByASilentOneThatARelayWithNoPhonesFeeds) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "core/channel/loss_model.h"
+#include "results/evidence/gaps.h"
 #include "support/verdict_test.h"
 
 namespace layercast {
@@ -112,6 +113,30 @@ TEST_F(VerdictTest, ALiftedFaultUndoesKeptButNotBroken) {
     EXPECT_EQ(told["reasons"].back(),
               "Another command lifted the faults of tower-2 before their time.");
   }
+}
+
+TEST_F(VerdictTest, WhereTheCollectorsHaveLostReportsAFaultMustBeKnownToHaveLasted) {
+  const auto ruling = [&](std::uint32_t whose, Range lost, double for_s, bool has_lasted) {
+    RunSettings settings = two_hosts(8, 5);
+    settings.scenario.faults.push_back({FaultKind::kPause, "store-1", 1, for_s});
+    begin(settings);
+    std::filesystem::remove(run->directory().path() / "log.json");
+    const RunId id = run->directory().settings().id;
+    run->store({seal(
+        Incarnation{.run = id, .host = kFirstTowerWriter, .id = 6, .unsaved = {{whose, lost}}})});
+    if (has_lasted) {
+      const Incarnation::Mark lasted{.fault = FaultRecord{from_seconds(1), 0, true}};
+      run->store(
+          {seal(Incarnation{.run = id, .host = kSupervisorWriter, .id = 7, .mark = lasted})});
+    }
+    return verdict().ruling;
+  };
+  EXPECT_EQ(ruling(kSupervisorWriter, {0, 5}, 1, false), Ruling::kIncomplete);
+  EXPECT_EQ(ruling(kSupervisorWriter, {0, 5}, 1, true), Ruling::kKept);
+  EXPECT_EQ(ruling(kSupervisorWriter, {0, 5}, 0, false), Ruling::kKept) << "nothing to lift";
+  EXPECT_EQ(ruling(kSupervisorWriter, {0, 5}, 60, true), Ruling::kIncomplete);
+  EXPECT_EQ(ruling(kSupervisorWriter, {0, 3}, 60, true), Ruling::kKept);
+  EXPECT_EQ(ruling(kEveryHost, {0, 5}, 1, false), Ruling::kKept) << "as it was when it was stored";
 }
 
 TEST_F(VerdictTest, ALayerThatWasNeverSentIsNotBlamedOnLoss) {

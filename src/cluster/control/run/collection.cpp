@@ -112,8 +112,7 @@ bool lacks_nothing(const RunDirectory& run) {
 // See kEveryHost.
 bool says_that_collectors_forgot(const Report& report) {
   if (report.key.segment < kFirstMark || flaw_in(report)) return false;
-  const auto record = std::get<Incarnation>(unseal(report));
-  return record.unsaved && record.unsaved->host == kEveryHost;
+  return tells_of_forgetting(std::get<Incarnation>(unseal(report)));
 }
 
 // For a run that is not among the store's `runs`: another has begun since.
