@@ -18,7 +18,7 @@ The file is byte for byte that of a seat "East" with 20 dB.
 None is possible for that file: any reading is wrong for one of the two, and a refusal meets every table with a name before a whole number.
 [V320](V320-name-with-a-blank.md) refuses the rows whose alignment shows the second reading. It needs gutters that run through all rows.
 So it can also miss a padded table in which a cell overflows, or whose headings stand aside while no row is padded after the name's first word.
-Where cells are not flush with their headings, as in centred columns, or a row has two such shifts, it misses the shifts of [V400](V400-empty-cell-before-the-reading.md) and [V401](V401-cell-that-begins-with-a-number.md).
+Where cells are not flush with their headings, as in centred columns, or one blank parts the columns and rows have two such shifts, it misses the shifts of [V400](V400-empty-cell-before-the-reading.md) and [V401](V401-cell-that-begins-with-a-number.md).
 
 Counting a row's blanks caught the first variant above, but refused padded logs ([V321](V321-padded-log-is-refused.md)).
 Doubting a number in a last column of words caught the second, but refused names of digits ([V322](V322-names-of-digits-are-refused.md)). Both are in 608dc9c5.

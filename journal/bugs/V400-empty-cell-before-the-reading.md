@@ -13,7 +13,7 @@ The check of [V320](V320-name-with-a-blank.md) looked only for a reading that ha
 
 ## Fix
 
-A row is refused if the cell that would be read stands in another column on either side, and the table is aligned: some row is padded, and in every row the cells and headings are flush but for one of each.
+A row is refused if the cell that would be read stands in another column on either side, and the table is aligned: some row is padded, and in most rows the cells are flush with the headings. They may be so word by word but for one of each, or phrase by phrase.
 
 We generated 2,420 aligned tables with an empty cell and a cell with a blank, and 9,000 full ones, of which 6,000 were ragged.
 
@@ -26,12 +26,13 @@ We generated 2,420 aligned tables with an empty cell and a cell with a blank, an
 | The same, if all rows are so | 0 | 52 |
 | Also if, in all rows, all headings but one are met (f58e7a67) | 0 | 39 |
 | Both of those last two, and [only with padding](V475-plain-log-is-refused.md) | 0 | 34 |
+| The same [in most rows](V477-one-odd-row.md), or [phrase by phrase](V476-two-headings-with-a-blank.md) | 0 | 48 |
 
-We chose the last, which is the cheapest that covers V404. The second is in [a patch](../tables-one-flush-cell.patch). The generator made no centred columns.
+We chose the last, which alone covers V404, V476 and V477: a refusal has a cure, and a wrong plan goes unseen. The second is in [a patch](../tables-one-flush-cell.patch). The generator made no centred columns.
 
 ## Cost
 
-13 more of the 6,000 ragged tables are refused, since they look shifted by chance. Quotes settle it.
+27 more of the 6,000 ragged tables are refused, since they look shifted by chance. Quotes settle it.
 Tables whose cells are not flush with their headings stay under [V365](V365-empty-cell-that-leaves-no-mark.md).
 
 ## Test

@@ -1,6 +1,7 @@
 """The bugs that are open. Their tests are expected to fail."""
 
 OPEN = {
+    "V478",
     "V455",
     "V407",
     "V357",

@@ -104,6 +104,21 @@ def test_a_frame_that_is_lost_before_a_key_frame_is_noticed():
     conclude(status == (0 if frames == 125 else 2), f"status {status} for {frames} of 125 frames")
 
 
+@case("V478")
+def test_pieces_that_are_joined_in_the_longest_pause_are_whole():
+    """In the control, the pause lies inside a piece."""
+    first = 30 if CONTROL else 36
+    pause = rf"-vf 'select=not(between(n\,{first}\,{first + 3}))' -fps_mode vfr"
+    keys = "-force_key_frames 'expr:gte(t,n_forced)' -sc_threshold 0 -bf 0 -preset veryfast"
+    ffmpeg(f"-f lavfi -i testsrc2=s=320x180:r=25:d=4 {pause} {keys} a.mp4")
+    ffmpeg("-i a.mp4 -c copy -f segment -segment_time 0.5 -break_non_keyframes 1 piece%d.ts")
+    pieces = sorted(TMP.glob("piece*.ts"))
+    (TMP / "a.ts").write_bytes(b"".join(piece.read_bytes() for piece in pieces))
+    need(brightness("a.ts") == brightness("a.mp4"), "the pieces lack a picture")
+    done = call("import", "a.ts", "--out=v")
+    conclude(done.returncode == 0, f"status {done.returncode}: {done.stderr[:100]}")
+
+
 @case("V407")
 def test_a_cut_frame_is_noticed_after_a_copy_into_mp4():
     hevc = "libx265 -x265-params log-level=none:pools=none:open-gop=0:scenecut=0"

@@ -95,11 +95,24 @@ std::ptrdiff_t count_astray(std::span<const Extent> cells, const std::vector<Ext
       cells, [&](const Extent& cell) { return !has_a_cell_flush_with(others, cell); });
 }
 
-// Whether cells and headings are flush, but for one of each. The first heading alone shows nothing,
-// since ragged rows begin there too.
+// Words that one blank parts, as one.
+std::vector<Extent> phrases_of(const std::vector<Extent>& words) {
+  std::vector<Extent> phrases;
+  for (const Extent& word : words) {
+    if (phrases.empty() || phrases.back().end + 1 < word.begin) phrases.push_back(word);
+    phrases.back().end = word.end;
+  }
+  return phrases;
+}
+
+// Whether cells and headings are flush, but for one of each, or else phrase by phrase. The first
+// heading alone shows nothing, since ragged rows begin there too.
 bool is_aligned(const std::vector<Extent>& line, const std::vector<Extent>& headings) {
-  return line.size() == headings.size() && count_astray(line, headings) <= 1 &&
-         count_astray(headings, line) <= 1 &&
+  if (line.size() != headings.size()) return false;
+  const std::vector<Extent> phrases = phrases_of(line), titles = phrases_of(headings);
+  if (phrases.size() > 2 && titles.size() >= phrases.size() && count_astray(phrases, titles) == 0)
+    return true;
+  return count_astray(line, headings) <= 1 && count_astray(headings, line) <= 1 &&
          count_astray(std::span(headings).subspan(1), line) < std::ssize(headings) - 1;
 }
 
@@ -126,10 +139,10 @@ void Table::check_blanks(std::size_t column) const {
   }
 
   // A ragged table has some aligned rows by chance, and a plain log of fixed widths may have all.
-  const bool is_trusted = std::ranges::any_of(padded, std::identity()) &&
-                          std::ranges::all_of(lines, [&](std::string_view line) {
-                            return is_aligned(extents_in(line), top);
-                          });
+  const auto aligned = std::ranges::count_if(
+      lines, [&](std::string_view line) { return is_aligned(extents_in(line), top); });
+  const bool is_trusted =
+      std::ranges::any_of(padded, std::identity()) && 2 * aligned > std::ssize(lines);
 
   for (std::size_t row = 0; row < lines.size(); ++row) {
     const std::vector<Extent> own = extents_in(lines[row]);

@@ -91,6 +91,9 @@ TEST(TableShape, AnAlignedRowIsNotShiftedEitherWay) {
   for (const auto& [text, name] : std::vector<std::pair<std::string, std::string>>{
            {"Row  SINR  Height  Note\n3    12    25      seated\n     9     25      no seat\n",
             "no seat"},
+           {"Row  SINR  CQI  Note    Gate\n3    12    5    seated  A\n     9     5    no way  A\n"
+            "     8     5    a b c\n",
+            "no way"},
            {"SINR  Row  Note\n12    3    seated\n      2    not measured\n", "not measured"},
            {"Band     Row  SINR  Note\nn78      3    12    wet\n700 MHz  21   9\n", "700 MHz"},
            {"Seat  SINR  Row\n   7    12    3\n3 14     9\n", "3 14"},
@@ -102,6 +105,7 @@ TEST(TableShape, ABlankInAHeadingShiftsNoColumn) {
   for (const char* text : {
            "Cell ID  SINR  Row  Band\n301      9.0   21   East 2\n",
            " Block  SINR (dB)\nEast 2        9.0\n",
+           " Block   Band  SINR (dB)  RSRP (dBm)\nEast 2  LTE 3        9.0         -80\n",
            " Block  SINR (dB)\nEast 2     -10.25\n",
        })
     EXPECT_THAT(seats(text), HasSubstr("line 2: \"East 2\" may be two cells")) << text;
