@@ -71,7 +71,7 @@ def test_a_brief_pause_does_not_erase_a_slow_start():
     conclude(resume > 2, f"{verdict['verdict']}; slowest_resume {resume}: {verdict['reasons']}")
 
 
-@fault_case("V411", cores=1)
+@fault_case("V411")
 def test_the_next_run_does_not_close_a_slow_start():
     """Host 2 starts again at 1.5 s, and gets no further until the next run is on air.
 

@@ -142,7 +142,7 @@ def test_a_fault_is_logged_beside_its_absence_after_all_keepers_of_the_time_froz
     down = sorted({row.segment for row in rows(run.out) if row.absent == "down"})
     figure = f"{run.verdict}; killed at {kills} s, and down in segments {down}"
     need(kills and down, figure)
-    conclude(kills[0] in down, figure)
+    conclude(kills[0] >= 12 and kills[0] in down, figure)
 
 
 @fault_case("V174")

@@ -79,7 +79,7 @@ class SegmentCheck:
         ranks = np.full(len(self._excuses), nothing)
         played = {batch.host for batch in batches if not batch.stands_for_a_gap}
         for batch in batches:
-            if batch.stands_for_a_gap and batch.host in played:
+            if batch.stands_for_a_gap and batch.host in played and not batch.layers.any():
                 continue
             # A draft's key has the complement of its incarnation, and it gives way to its batch.
             if batch.is_draft and (batch.host, batch.incarnation ^ 2**64 - 1) in stored:
