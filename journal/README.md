@@ -117,6 +117,7 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [The last check of 0.5](final-check-0.5.md) | Nothing: [the promises](final-check/promises.md), checked from outside for the [cluster](final-check/cluster.md), the [planner and files](final-check/planner-and-files.md) and [operations](final-check/operations.md), and the [original scripts](final-check/original-scripts.md) of earlier bugs |
 | [The promises of 0.6](promise-check-0.6.md) | Nothing: the manual's promises, checked from outside under load |
 | [The promises of 0.7](promise-check-0.7.md) | Nothing: 173 promises, checked from outside under faults |
+| [Tests on a slower machine](tests-on-a-slower-machine.md) | Nothing: the tests' margins |
 | [The last checks of 0.7.0](release-0.7.md) | Nothing: a whole match, the bugs' first scripts, the package and earlier releases |
 | [Speed of 0.4](speed-0.4.md) | Nothing: every run against 0.3.0 |
 | [Costs of 0.5](costs-0.5.md) | Nothing: what the fixes cost in time and slots, against 0.4.0 |
