@@ -4,6 +4,7 @@
 
 #include <cerrno>
 #include <csignal>
+#include <set>
 #include <utility>
 
 #include "cli/command.h"
@@ -170,7 +171,10 @@ class RunCommand : public Command {
     RehearsalOptions options = rehearsal_options();
     options.spare_hosts =
         layout.with_role(RoleKind::kHost).size() - hosts_needed(layout, min_hosts_);
-    allow_links_to(3 * layout.nodes.size());  // For status, time and faults.
+    std::set<std::string> struck;
+    for (const Fault& fault : scenario.faults) struck.insert(fault.node);
+    // For status, time and faults, and for the time of each supervisor that is to strike.
+    allow_links_to(3 * layout.nodes.size() + struck.size());
     refuse_crowded_store(cluster);
     std::optional<Planner> planner(std::in_place, scenario, planning_progress());
     if (refuse_small_budget(*planner, scenario_.request(), json_))

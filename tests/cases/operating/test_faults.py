@@ -1,9 +1,10 @@
 """A verdict has just the faults that struck, and `stop` ends a run whatever they hold."""
 
+import re
 import signal
 import time
 
-from cases.harness.case import CONTROL, conclude, enter_namespaces, need, wait_for
+from cases.harness.case import CONTROL, TMP, conclude, enter_namespaces, need, wait_for
 from cases.harness.cluster import (
     FORTY_PHONES,
     FOUR_PHONES,
@@ -15,10 +16,10 @@ from cases.harness.cluster import (
     far_machine,
     small_cluster,
 )
-from cases.harness.commands import faults, rows
+from cases.harness.commands import fault, faults, rows
 from cases.harness.processes import children
 from cases.harness.runs import Command
-from cases.marks import fault_case
+from cases.marks import case, fault_case
 
 
 def struck_in(verdict, action):
@@ -169,3 +170,18 @@ def test_a_fault_after_the_last_deadline_does_not_count_as_tried():
     headline = run.result()["headline"]
     need("too early for 2 faults" in run.said, "the faults are not after the end")
     conclude("2 faults were not tried" in headline, headline)
+
+
+@case("V472")
+def test_run_asks_for_an_open_file_more_for_each_node_with_a_fault():
+    def needed(name, drill):
+        (TMP / name).mkdir()
+        cluster = Cluster(3, FOUR_PHONES.read_text() + drill, home=TMP / name)
+        refused = cluster.run("match", prefix=["prlimit", "--nofile=200"]).finish()
+        asked = re.search(r"this cluster needs (\d+)", refused.said)
+        need(asked, refused.said)
+        return int(asked[1])
+
+    pauses = [fault(at, "pause", f"host-{host}", 0.1) for at, host in ((1, 1), (2, 2), (3, 1))]
+    more = needed("struck", "".join(pauses)) - needed("calm", "")
+    conclude(more == 2, f"{more} more for faults on two nodes")
