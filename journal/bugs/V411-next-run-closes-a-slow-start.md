@@ -21,6 +21,7 @@ To mark for any process that is 2 s old was not built. A host that is merely pau
 
 The first run stays `incomplete`, and not `broken`, since nothing dates the start by its clock.
 It also does if the host started after that run, was held up for 2 s, and heard of no run until the next.
+After a `stop` that is so however long ago the first run ended: see [V471](V471-slow-start-after-a-stop.md).
 As in V371, those 2 s are more than two segments if these are under 1 s.
 
 ## Test

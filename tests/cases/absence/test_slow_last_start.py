@@ -1,10 +1,11 @@
-"""Nothing that follows a host's slow start may hide it."""
+"""Nothing that follows a host's slow start may hide it, and nothing else may pass for one."""
 
 import signal
 import time
 
-from cases.harness.case import CONTROL, TMP, conclude, write
+from cases.harness.case import CONTROL, TMP, conclude, need, wait_for, write
 from cases.harness.cluster import FOUR_PHONES, TOWERS, small_cluster
+from cases.harness.commands import call
 from cases.harness.shim import preloading
 from cases.marks import fault_case
 
@@ -148,3 +149,57 @@ def test_nor_is_a_start_of_many_short_segments_that_outlasts_the_run():
         verdict["verdict"] != "kept",
         f"`run` says {verdict['verdict']}; slowest_resume {verdict['slowest_resume']}",
     )
+
+
+@fault_case("V470", cores=1)
+def test_a_brief_pause_before_a_wait_is_no_slow_start():
+    """Segments last 100 ms. Host 2 starts again while its parents are paused for 1 s, and is itself
+    paused for 0.22 s as it starts.
+
+    With --control, only its parents are paused.
+    """
+    parents = *TOWERS, "host-1"
+    cluster = small_cluster(2, FOUR_PHONES).start().serving()
+    short = "--set=segment_ms=100", "--set=plan_ahead=60", "--set=promise=0.5"
+    run = cluster.run("match", "--segments=40", *short).on_air()
+    run.at(0.5)
+    cluster.kill("host-2")
+    cluster.signal(signal.SIGSTOP, *parents)
+    cluster.start("host-2")
+    need(wait_for(lambda: cluster.log("host-2").count("] started") >= 2, 60, 0.0005), "no start")
+    if not CONTROL:
+        cluster.signal(signal.SIGSTOP, "host-2")
+    time.sleep(0.22)
+    cluster.signal(signal.SIGCONT, "host-2")
+    time.sleep(0.7)
+    cluster.signal(signal.SIGCONT, *parents)
+    verdict = run.result()
+    resume = verdict["slowest_resume"]
+    conclude(resume <= 2, f"{verdict['verdict']}; slowest_resume {resume}: {verdict['reasons']}")
+
+
+@fault_case("V471", cores=1)
+def test_a_slow_start_after_a_stopped_run_still_closes_the_one_before():
+    """Host 2 dies in a run. The next run goes on air without it, and is ended with `stop`. Only
+    then does it start again, which takes 3 s.
+
+    With --control, that run is left to end by itself.
+    """
+    slowly = preloading(SLOW_START)
+    cluster = small_cluster(2, FOUR_PHONES).start().serving()
+    run = cluster.run("match", "--segments=5").on_air()
+    run.at(1.5)
+    cluster.kill("host-2")
+    run.result()
+    following = cluster.run("next", "--segments=6", "--min-hosts=1").on_air()
+    if not CONTROL:
+        stopped = call("stop", cluster.path)
+        need(stopped.returncode == 0, stopped.stderr)
+    following.finish(120)
+    slow = write("slow", "")
+    cluster.start("host-2", prefix=slowly)
+    time.sleep(3)
+    slow.unlink()
+    cluster.run("last", "--segments=2").result()
+    later = cluster.fetch("match", "--wait=3").json
+    conclude(later["verdict"] == "kept", f"{later['verdict']}: {later['reasons']}")
