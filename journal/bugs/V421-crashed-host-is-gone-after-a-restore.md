@@ -19,6 +19,7 @@ A node that finds that the collectors have lost reports now says so of the super
 The first mark would have done, but runs that are stored with it must keep their verdicts. No format changes: earlier readers take the second for a mark of a host that has no seats.
 
 A host makes its marks as soon as one collector lacks its last report, and that one may only have lagged. So its second mark counts only where the towers' records are missing too.
+[V480](V480-kills-pass-for-lost-disks.md) and [V482](V482-late-backup-hides-a-lifted-fault.md) are the two errors of that test.
 
 Supervisors could give their marks again, but this one ended with its host. That was not built.
 

@@ -199,6 +199,28 @@ Gaps gaps_in(const History& history, const RunSettings& settings) {
   return gaps;
 }
 
+// A tower that is killed leaves segments without a record, and its next start on that disk shows
+// why. That will not do for the last of `segments`, since collectors lose their latest reports
+// first, and the tower's disk may have gone back with theirs.
+bool may_lack_records_of_towers(Range segments, const Holdings& holdings,
+                                std::span<const Incarnation> records) {
+  RangeSet lacking(segments);
+  for (const auto& [writer, held] : holdings) {
+    if (writer.first >= kFirstTowerWriter) lacking = lacking.without(held);
+  }
+  if (lacking.contains(segments.end - 1)) return true;
+  for (const auto& [writer, history] : histories_in(holdings, records)) {
+    if (writer < kFirstTowerWriter) continue;
+    for (const auto& [id, record] : history.records) {
+      if (!record.previous || !history.records.contains(record.previous->id)) continue;
+      const Range since{history.records.at(record.previous->id).first_segment,
+                        record.first_segment};
+      if (!since.empty()) lacking.remove(since);
+    }
+  }
+  return !lacking.empty();
+}
+
 }  // namespace
 
 RangeSet feed_failures_of(IncarnationId id, std::span<const Incarnation> records) {
@@ -228,10 +250,6 @@ bool tells_of_forgetting(const Incarnation& record) {
 }
 
 Forgotten find_forgotten(const Holdings& holdings, std::span<const Incarnation> records) {
-  RangeSet recorded;
-  for (const auto& [writer, held] : holdings) {
-    if (writer.first >= kFirstTowerWriter) recorded.add(held);
-  }
   Forgotten forgotten;
   for (const Incarnation& record : records) {
     if (!tells_of_forgetting(record)) continue;
@@ -241,7 +259,7 @@ Forgotten find_forgotten(const Holdings& holdings, std::span<const Incarnation> 
     const bool is_a_towers = record.host >= kFirstTowerWriter;
     if (lost.host == kEveryHost) {
       (is_a_towers ? forgotten.of_towers : forgotten.of_hosts).add(lost.segments);
-    } else if (is_a_towers || !RangeSet(lost.segments).without(recorded).empty()) {
+    } else if (is_a_towers || may_lack_records_of_towers(lost.segments, holdings, records)) {
       // A host may have met one collector that lagged. Towers that kept their records know better.
       forgotten.of_supervisors.add(lost.segments);
     }

@@ -6,13 +6,14 @@ import time
 
 from cases.harness.case import CONTROL, conclude, need, wait_for
 from cases.harness.cluster import FORTY_PHONES, STORES, small_cluster
-from cases.harness.commands import rows
+from cases.harness.commands import rows, sets
 from cases.harness.processes import children, send
 from cases.harness.shim import OwnClock
 from cases.marks import fault_case
 
 FREEZE = 6
 SHORTER_FREEZE = 4
+LONG_PAUSE = 5
 
 
 @fault_case("V413")
@@ -82,4 +83,43 @@ def test_a_kill_before_the_correction_does_not_hide_a_crash():
     conclude(
         verdict["verdict"] != "kept",
         f"{verdict['verdict']}; absent {verdict['absences']}; present {verdict['causes']}",
+    )
+
+
+@fault_case("V481")
+def test_acknowledged_outcomes_outlast_a_long_stay_in_the_past():
+    """As V413, but the others pause for 5 s. The new process plays some turns in the past, and
+    is killed before its correction.
+
+    With --control, the tower's clock goes on while it is stopped.
+    """
+    clock = OwnClock()
+    cluster = small_cluster(2, FORTY_PHONES, prefix=lambda n: clock.prefix * (n == "tower-1"))
+    cluster.start().serving()
+    run = cluster.run("match", "--segments=16", "--wait=20", *sets(plan_ahead=8)).on_air()
+    run.at(1.5)
+    cluster.signal(signal.SIGSTOP, "tower-1")
+    time.sleep(FREEZE + 0.01)
+    clock.put_forward(0 if CONTROL else -FREEZE)
+    cluster.await_reports()
+    before = [row for row in rows(run.out) if row.phone % 2 == 0 and row.layer > 0]
+    need(before, "nothing was reported")
+    others = ("tower-2", "host-2", *STORES)
+    run.process.send_signal(signal.SIGSTOP)
+    cluster.signal(signal.SIGSTOP, *others)
+    cluster.kill("host-1")
+    cluster.wipe("host-1")
+    cluster.start("host-1")
+    cluster.signal(signal.SIGCONT, "tower-1")
+    time.sleep(LONG_PAUSE)
+    cluster.kill("host-1")
+    cluster.signal(signal.SIGCONT, *others)
+    run.process.send_signal(signal.SIGCONT)
+    cluster.start("host-1")
+    run.result()
+    after = {row[:2]: row for row in rows(run.out)}
+    changed = [after.get(row[:2]) for row in before if after.get(row[:2]) != row]
+    conclude(
+        not changed,
+        f"{run.verdict}; {len(changed)} of {len(before)} exported decodes changed: {changed[::20]}",
     )

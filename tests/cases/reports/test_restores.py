@@ -404,3 +404,54 @@ def test_a_restored_host_is_not_gone_from_what_it_played():
     verdict = cluster.fetch("after", "--wait=5").verdict
     false = [row for row in rows("after") if row.absent and row[:2] in played]
     conclude(not false, f"{verdict}; absent although they decoded: {false[:4]}")
+
+
+@fault_case("V480")
+def test_a_lost_host_is_gone_although_towers_and_collectors_were_killed():
+    """No disk is lost. Both towers die for 0.5 s, which the lead absorbs. Host 3 is killed for
+    good. Collector 3 is down for 3 s, and returns just after the two others die for 5 s.
+    The low promise only stands in for a longer run.
+
+    With --control, the towers live.
+    """
+    towers = [] if CONTROL else [(1.55, "kill", f"tower-{n}", 0.5) for n in (1, 2)]
+    collectors = [(5, "kill", "collector-3", 3)]
+    collectors += [(7.5, "kill", f"collector-{n}", 5) for n in (1, 2)]
+    cluster = small_cluster(3, FORTY_PHONES).start().serving()
+    options = [faults(*towers, *collectors), *sets(promise=0.8, plan_for=0.9999)]
+    run = cluster.run("match", "--segments=26", *options).on_air()
+    run.at(5)
+    cluster.kill("host-3")
+    verdict = run.result()
+    last = {row.absent or row.cause for row in rows("match") if row[:2] == (25, 2)}
+    conclude(last == {"gone"}, summary(verdict))
+
+
+@fault_case("V482")
+def test_a_run_whose_fault_was_lifted_is_not_kept_after_a_late_backup_is_restored():
+    """As V420, but the backup is made after the last block, and before `stop` lifts the fault.
+    On a slow machine `stop` may come too late to lift it, and the case then passes.
+
+    With --control, the collectors keep their disks.
+    """
+    cluster = small_cluster(2, FOUR_PHONES).start().serving()
+    timing = sets(deadline_ms=8000, spread_ms=0)
+    run = cluster.run("drill", "--segments=4", *timing, faults((1, "kill", "tower-2", 100)))
+    run.on_air().at(4.5)
+    cluster.stop(*COLLECTORS)
+    cluster.back_up(*COLLECTORS)
+    cluster.start()
+    run.at(8)
+    call("stop", cluster.path)
+    run.wait()
+    run.at(14)
+    before = cluster.fetch("before").json
+    cluster.stop(*COLLECTORS)
+    if not CONTROL:
+        cluster.restore(*COLLECTORS)
+    cluster.start().serving().await_reports()
+    after = cluster.fetch("after").json
+    conclude(
+        "lifted_fault" not in before["reason_kinds"] or after["verdict"] != "kept",
+        f"{before['verdict']}, then {after['headline']}",
+    )

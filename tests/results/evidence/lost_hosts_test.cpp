@@ -23,7 +23,7 @@ class SilentHost : public testing::Test {
   bool is_gone_in(std::uint32_t segment) const {
     const RunSettings settings{.scenario = {.segments = kSegments, .groups = {{.phones = 2}}},
                                .hosts = hosts};
-    Holdings holdings;
+    Holdings holdings = held;
     holdings[{kFirstTowerWriter, 1}].add(recorded);
     std::vector<Gaps> gaps(settings.hosts);
     gaps[0].unreported.add({2, kSegments});
@@ -35,6 +35,7 @@ class SilentHost : public testing::Test {
 
   std::uint32_t hosts = 3;
   Range recorded{0, kSegments};  // By a tower.
+  Holdings held;                 // Besides.
   std::vector<Sightings> first;  // By segment. All later ones have the next.
   Sightings seen;
   std::vector<Incarnation> records{Incarnation{.id = 1}};
@@ -128,6 +129,19 @@ TEST_F(SilentHost, IsGoneIfOnlyAHostMissedAReportAndTheTowersKeptTheirRecords) {
   EXPECT_FALSE(is_gone_in(15));
   records.pop_back();
   EXPECT_TRUE(is_gone_in(15));
+}
+
+TEST_F(SilentHost, IsGoneIfOnlyAHostMissedAReportAndTheTowersLackRecordsOfTheirOwnGaps) {
+  recorded = {0, 3};
+  held[{kFirstTowerWriter, 2}].add({6, kSegments});
+  records.push_back({.host = kFirstTowerWriter, .id = 1});
+  records.push_back({.host = kFirstTowerWriter, .id = 2, .first_segment = 6});
+  records.push_back({.host = 1, .id = 9, .unsaved = {{kSupervisorWriter, {0, 12}}}});
+  EXPECT_FALSE(is_gone_in(15)) << "the tower came back on an empty disk";
+  records[2].previous = Incarnation::Previous{1, 4};
+  EXPECT_TRUE(is_gone_in(15));
+  records.back().unsaved->segments.end = 6;
+  EXPECT_FALSE(is_gone_in(15)) << "it may have been restored with the collectors";
 }
 
 TEST_F(SilentHost, MayBeFedByASilentOneThatARelayWithNoPhonesFeeds) {
