@@ -1,6 +1,6 @@
 # V481: A host that is killed while it plays in the past overwrites acknowledged outcomes
 
-Status: open
+Status: fixed
 Found by: a model's test of 0d963bf2. 1033be44 has it too. It is what the fix of V413 leaves.
 
 ## How it showed
@@ -15,13 +15,19 @@ By reading, nobody confirms its clock, so its decodes become layer 0, and the lo
 
 ## Fix
 
-None was tried. A batch whose decodes are unconfirmed could give way to a confirmed one of the same host.
-That changes the rule for two batches of one segment, and stored runs must keep their verdicts, so it needs tests of its own.
+If the host has a confirmed batch of that segment, a phone's unconfirmed decode of as many layers or more takes that outcome.
+Had the decode been on time, the lower layer would have won. If it was not, the confirmed one still shows what the phone had by the deadline.
+
+Letting the whole batch give way was not built. It would hide the misses of a process that really played the segment.
 
 ## Cost
 
-None.
+Runs of 0.6.0 and earlier keep their rule. One of format 6 that met this bug gets its decodes back.
 
 ## Test
 
-Case V481, which is expected to fail.
+Case V481, and `HostClocksTest.AnUnconfirmedDecodeSaysNothingAgainstItsHostsConfirmedBatch`.
+
+## Left over
+
+By reading, a phone that the process in the past served worse still counts with its lower layer, as in any overlap.

@@ -1,7 +1,6 @@
 """The bugs that are open. Their tests are expected to fail."""
 
 OPEN = {
-    "V481",
     "V482",
     "V478",
     "V455",

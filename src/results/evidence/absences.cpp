@@ -63,7 +63,7 @@ WhileDown Absences::weigh(std::uint32_t segment, std::span<Batch> batches,
     const bool is_cut_off = word.format > kFormatOf06
                                 ? (clocks_.collectors_silent_after(batch) & word.collectors) != 0
                                 : word.collectors != 0 && word.deaf_hosts.contains(batch.host);
-    clocks_.demand_confirmation(batch, is_cut_off);
+    clocks_.demand_confirmation(batch, is_cut_off, batches);
   }
   return while_down;
 }

@@ -108,12 +108,22 @@ Absence HostClocks::what_kept_readings_from(const Batch& batch, bool is_cut_off)
   return killed_.contains({batch.host, batch.incarnation}) ? Absence::kDown : Absence::kPresent;
 }
 
-void HostClocks::demand_confirmation(Batch& batch, bool is_cut_off) const {
+void HostClocks::demand_confirmation(Batch& batch, bool is_cut_off,
+                                     std::span<const Batch> segment) const {
   if (is_confirmed(batch)) return;
+  const auto twin = std::ranges::find_if(
+      segment, [&](const Batch& other) { return other.host == batch.host && is_confirmed(other); });
   const Absence absence = what_kept_readings_from(batch, is_cut_off);
   const std::vector<std::uint32_t> targets = targets_by_seat(settings_, batch.host, batch.segment);
   for (std::size_t seat = 0; seat < batch.outcomes.size(); ++seat) {
     Outcome& outcome = batch.outcomes[seat];
+    if (twin != segment.end() && batch.format > kFormatOf06 && outcome.layer > 0) {
+      const Outcome sure = twin->outcomes[seat];
+      if (sure.absent == Absence::kPresent && sure.layer <= outcome.layer) {
+        outcome = sure;
+        continue;
+      }
+    }
     const bool may_be_absent = absence != Absence::kPresent &&
                                outcome.absent == Absence::kPresent &&
                                outcome.cause < Cause::kFailed;

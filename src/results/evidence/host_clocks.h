@@ -45,7 +45,11 @@ class HostClocks {
   // Otherwise its phones lose their layers, and the present ones are kInDoubt. Those that finished
   // at their target or above are absent instead if their host never got a reading again, because it
   // was killed or cut off while that reading was due.
-  void demand_confirmation(Batch& batch, bool is_cut_off) const;
+  //
+  // Another process of the host may have a confirmed batch in `segment`. A decode of as many layers
+  // or more says nothing against that one, on time or not, so the phone takes its outcome.
+  void demand_confirmation(Batch& batch, bool is_cut_off,
+                           std::span<const Batch> segment = {}) const;
   // Those for which its host listened in vain while it waited for that reading, if it heard none.
   CollectorSet collectors_silent_after(const Batch& batch) const;
 

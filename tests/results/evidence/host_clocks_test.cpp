@@ -19,7 +19,7 @@ class HostClocksTest : public testing::Test {
     const HostClocks clocks(settings, holdings, records);
     Batch copy = batch;
     clocks.note_freeze(copy);
-    clocks.demand_confirmation(copy, is_cut_off);
+    clocks.demand_confirmation(copy, is_cut_off, others);
     return copy.outcomes;
   }
   void add_reading(Duration lag) {
@@ -39,6 +39,7 @@ class HostClocksTest : public testing::Test {
   Holdings holdings;
   std::vector<Incarnation> records;
   bool is_cut_off = false;
+  std::vector<Batch> others;
   Batch batch{
       .incarnation = 7, .outcomes = {kDecoded, kMissed}, .unconfirmed = {{1, Instant(1500ms)}}};
 };
@@ -48,6 +49,25 @@ TEST_F(HostClocksTest, AReadingMustShowThatTheDecodeWasNotLateAtAll) {
   EXPECT_THAT(judged(), ElementsAre(kInDoubt, kMissed));
   add_reading(500ms);
   EXPECT_THAT(judged(), ElementsAre(kDecoded, kMissed));
+}
+
+TEST_F(HostClocksTest, AnUnconfirmedDecodeSaysNothingAgainstItsHostsConfirmedBatch) {
+  constexpr Outcome kBaseOnly{1, Cause::kLoss};
+  others = {{.host = 1, .outcomes = {kDecoded, kDecoded}}, batch};
+  EXPECT_THAT(judged(), ElementsAre(kInDoubt, kMissed));
+  others.push_back({.incarnation = 6, .outcomes = {kDecoded, kDecoded}});
+  EXPECT_THAT(judged(), ElementsAre(kDecoded, kMissed));
+  others.back().outcomes = {kBaseOnly, kDecoded};
+  batch.outcomes = {kDecoded, kBaseOnly};
+  EXPECT_THAT(judged(), ElementsAre(kBaseOnly, kInDoubt));
+  others.back().outcomes.front() = {0, Cause::kMissed, Absence::kPaused};
+  EXPECT_THAT(judged(), ElementsAre(kInDoubt, kInDoubt));
+}
+
+TEST_F(HostClocksTest, ButItStillDoesInAnEarlierReleasesRun) {
+  others = {{.incarnation = 6, .outcomes = {kDecoded, kDecoded}}};
+  batch.format = kFormatOf06;
+  EXPECT_THAT(judged(), ElementsAre(kInDoubt, kMissed));
 }
 
 TEST_F(HostClocksTest, OneTowersWordIsEnoughOnlyIfTheOtherDidNotOutlastTheDeadline) {
