@@ -10,6 +10,7 @@ each first. Where a fix left something over, the end of its file says what.
 ## Left over from fixes
 
 - [V355](bugs/V355-host-begins-in-the-past.md),
+  [V414](bugs/V414-kill-before-the-correction.md),
   [V268](bugs/V268-even-fades-slow-a-refusal.md)
 
 ## Shown only with an earlier release's program

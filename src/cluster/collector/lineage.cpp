@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "os/clock_reading.h"
+
 namespace layercast::inline collector {
 
 Lineage::Lineage(std::uint32_t writer, std::optional<Predecessor> predecessor,
@@ -22,6 +24,11 @@ Lineage::Lineage(std::uint32_t writer, std::optional<Predecessor> predecessor,
 std::optional<Incarnation> Lineage::unfinished() const {
   if (!predecessor_ || progress_->next_segment >= progress_->incarnation.run_segments) return {};
   return progress_->incarnation;
+}
+
+std::optional<Instant> Lineage::origin_before_a_failure(std::uint64_t boot) const {
+  if (!unfinished() || predecessor_->death == Death::kKilled || progress_->boot != boot) return {};
+  return progress_->origin;
 }
 
 Incarnation Lineage::record(RunId run, IncarnationId id, std::uint32_t first_segment) const {
@@ -141,6 +148,14 @@ void Lineage::note_fed(Range segments) {
   if (segments.empty() || segments.end <= fed.end) return;
   fed = {segments.begin <= fed.end ? std::min(fed.begin, segments.begin) : segments.begin,
          segments.end};
+}
+
+// Each answer about the time moves it a little, which is worth no write.
+void Lineage::note_origin(Instant origin, std::uint64_t boot) {
+  const bool is_near = std::chrono::abs(origin - progress_->origin) < kMostSlip / 2;
+  if (progress_->boot == boot && is_near) return;
+  progress_->origin = origin;
+  progress_->boot = boot;
 }
 
 Incarnation Lineage::mark_feed_failure(Incarnation::Mark::FeedFailure failure) const {

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "os/clock.h"
 #include "os/random_id.h"
 #include "results/format/report.h"
 
@@ -26,6 +27,9 @@ struct IncarnationProgress {
   std::vector<Report> drafts;
   // A tower had sent or given up so many of the run's slots. 0 if that is not known.
   std::uint64_t slots_settled = 0;
+  // By a host's clock, run time 0 was at about this instant of that boot. 0 if that is not known.
+  Instant origin;
+  std::uint64_t boot = 0;
 
   bool operator==(const IncarnationProgress&) const = default;
 };
@@ -53,6 +57,8 @@ class Lineage {
   // The predecessor's record if it left its run unfinished. It may have got no further than the
   // disk.
   std::optional<Incarnation> unfinished() const;
+  // Its origin, if it may have left that run by its own fault, and in this boot.
+  std::optional<Instant> origin_before_a_failure(std::uint64_t boot) const;
 
   // For a host that has a run's settings, and not yet its time: its successor then has somebody to
   // name. Returns the record that closes the predecessor's run, if that was an earlier one. A
@@ -86,6 +92,7 @@ class Lineage {
   void note_sealed(std::uint32_t segment);
   void note_fed(Range segments);
   void note_settled(std::uint64_t slots) { progress_->slots_settled = slots; }
+  void note_origin(Instant origin, std::uint64_t boot);
   // See Incarnation::Mark::end. Nothing unless the run is left unfinished.
   std::optional<Incarnation> mark_end() const;
   Incarnation mark_frozen(Range segments) const;

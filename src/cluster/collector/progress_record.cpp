@@ -31,6 +31,8 @@ struct Head {
 };
 
 struct Tail {
+  Instant origin;
+  std::uint64_t boot_of_origin = 0;
   std::uint64_t slots_settled = 0;
   // Of the file that it was written to. 0 if that is not known.
   std::int64_t birth = 0;
@@ -76,6 +78,8 @@ std::string bytes_of(const std::optional<IncarnationProgress>& progress, Tail ta
   Head head{incarnation.run, incarnation.id, incarnation.host, progress->next_segment};
   const std::string wrapped = wrap(head.key(), seal(incarnation).bytes).bytes;
   head.length = wrapped.size();
+  tail.origin = progress->origin;
+  tail.boot_of_origin = progress->boot;
   tail.slots_settled = progress->slots_settled;
   tail.fed = progress->fed;
   tail.fed_checksum = checksum_of(tail.fed);
@@ -183,7 +187,8 @@ std::optional<Predecessor> read_progress(const Path& file, const Path& memory_co
     return Predecessor{
         {std::get<Incarnation>(unseal(record)), head.next_segment,
          if_sound(tail.fed, tail.fed_checksum), if_sound(tail.unsealed, tail.unsealed_checksum),
-         drafts_in(std::string_view(bytes).substr(kSectorBytes)), tail.slots_settled},
+         drafts_in(std::string_view(bytes).substr(kSectorBytes)), tail.slots_settled, tail.origin,
+         tail.boot_of_origin},
         death_of(head.incarnation, tail, now),
         format_of(record) < kOldestFormatOfTodaysRule ||
             (head.host >= kFirstTowerWriter && is_a_copy),

@@ -121,6 +121,10 @@ bool Reporter::follows_a_failure() const {
   return previous && previous->death == Death::kFailed;
 }
 
+std::optional<Instant> Reporter::origin_before_a_failure() const {
+  return lineage_.origin_before_a_failure(boot_number());
+}
+
 void Reporter::mark() { submit(lineage_.mark()); }
 
 void Reporter::mark_feed_failure(Incarnation::Mark::FeedFailure failure) {
@@ -242,6 +246,11 @@ void Reporter::note_fed(Range segments) {
 
 void Reporter::note_settled(std::uint64_t slots) {
   lineage_.note_settled(slots);
+  progress_.write(*lineage_.progress());
+}
+
+void Reporter::note_origin(Instant origin) {
+  lineage_.note_origin(origin, boot_number());
   progress_.write(*lineage_.progress());
 }
 

@@ -60,6 +60,8 @@ class Reporter {
   void begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed = 0);
   // Once it has begun: the last process on this disk ended in that run by its own fault.
   bool follows_a_failure() const;
+  // Until it has begun: see Lineage.
+  std::optional<Instant> origin_before_a_failure() const;
   void mark();
   void uphold_mark() { lineage_.uphold_mark(); }
   void mark_feed_failure(Incarnation::Mark::FeedFailure failure);
@@ -99,6 +101,8 @@ class Reporter {
   void note_fed(Range segments);
   // See IncarnationProgress::slots_settled.
   void note_settled(std::uint64_t slots);
+  // See IncarnationProgress::origin. Once an incarnation has begun.
+  void note_origin(Instant origin);
   // Once an incarnation has begun. A new shortage is told at once, and then by every batch.
   void note_memory(bool is_short);
   // As ProgressRecord's.

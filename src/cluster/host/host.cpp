@@ -234,6 +234,7 @@ class Host final : public Role {
     if (run_ && run_->has_begun()) {
       children_.note(feed_.take_children(), BootClock::now());
       feed_.set_progress({reporter_.next_segment(run_id_), reporter_.unsaved_segments()});
+      reporter_.note_origin(origin(BootClock::now()));
       watch_the_feed();
       watch_the_memory();
       if (const auto behind = feed_.leaps().behind_with_a_peer()) run_->take_back(*behind);
@@ -303,6 +304,7 @@ class Host final : public Role {
     if (first_segment >= scenario.segments && has_undated_failures()) reporter_.uphold_mark();
     reporter_.begin(run_id_, first_segment, feed_.remembered_progress());
     const Instant now = BootClock::now();
+    reporter_.note_origin(origin(now));
     note_missed_start(origin(now));
     feed_failures_.emplace(scenario, watch_.log(), origin(now), now);
     mark(feed_failures_->at_the_start(first_segment));
@@ -348,6 +350,7 @@ class Host final : public Role {
                 [this] {
                   return std::max(reporter_.next_segment(run_id_), feed_.remembered_progress());
                 },
+            .origin_before_a_failure = [this] { return reporter_.origin_before_a_failure(); },
             .follows_a_failure = [this] { return reporter_.follows_a_failure(); },
             .began_on_time =
                 [this] { return feed_.predates_start() || feed_.leaps().was_ever_right(); },

@@ -167,6 +167,10 @@ void HostRun::tick_after(Duration delay) {
 void HostRun::read_clock(Instant now) {
   std::optional<RunClock> clock = handlers_.clock();
   if (!clock) return;
+  if (!clock_ && !may_begin_by(*clock, now)) {
+    watch_.log().note_wait(now);
+    return handlers_.ask_time();
+  }
   clock = timeliness_.provable(*clock, handlers_.readings(), now);
   if (is_over() || gate_.may_begin_block(*clock, now)) {
     in_doubt_since_.reset();
@@ -184,6 +188,24 @@ void HostRun::read_clock(Instant now) {
   if (!before) return begin(now);
   const Duration leap = clock->at_least(now) - before->at_most(now);
   if (leap > watch_.shortest_pause()) note_leap(leap, trusted_until(*before, now), now);
+}
+
+// A failure's gap ends where this process begins, and its record of that cannot be taken back. A
+// clock that is behind the failed process's may come from a peer that stood still. So it must be
+// corrected first, or borne out by a reading, which a slow link may have loosened.
+bool HostRun::may_begin_by(const RunClock& clock, Instant now) {
+  const std::optional<Instant> origin = handlers_.origin_before_a_failure();
+  if (!origin || now - *origin <= clock.at_most(now) + kMostSlip) return true;
+  if (!behind_since_) {
+    behind_since_ = now;
+    spdlog::warn("its peers' time is {:.2f} s behind its last process's, and awaits confirmation",
+                 to_seconds(now - *origin - clock.at_most(now)));
+  }
+  // A peer that stood still makes its earlier readings look younger than they are.
+  return std::ranges::any_of(handlers_.readings(), [&](const ClockReading& one) {
+    return one.at >= *behind_since_ &&
+           one.at_most < std::max(one.at - *origin, clock.at_most(one.at) + kSilence);
+  });
 }
 
 // The whole machine stood still, and its clock with it, at some time since that was last trusted.

@@ -27,6 +27,8 @@ struct HostRunHandlers {
   std::function<void()> ask_time = [] {};
   // The first segment that no earlier process of this host sealed or owed.
   std::function<std::uint32_t()> predecessors_end = [] { return 0; };
+  // When run time was 0 for the last of those, if it may have ended by its own fault.
+  std::function<std::optional<Instant>()> origin_before_a_failure = [] { return std::nullopt; };
   // After a leap: whether that process ended by its own fault, and whether it is sure that this one
   // did not take its first time from a peer that had stood still.
   std::function<bool()> follows_a_failure = [] { return false; };
@@ -94,6 +96,7 @@ class HostRun {
   Turn turn_on_this_clock(std::uint32_t segment) const;
   void release();
   void read_clock(Instant now);
+  bool may_begin_by(const RunClock& clock, Instant now);
   void note_leap(Duration leap, Instant trusted_until, Instant now);
   void note_decoding(Instant now);
   void confirm_clock(Instant now);
@@ -127,6 +130,7 @@ class HostRun {
 
   std::optional<RunClock> clock_;  // As of the last tick.
   std::optional<Instant> in_doubt_since_;
+  std::optional<Instant> behind_since_;  // Its failed predecessor's clock.
   std::optional<Instant> receivers_started_at_;
   // The same in run time, once the process has both its receivers and the time.
   std::optional<Duration> down_until_;

@@ -58,6 +58,25 @@ TEST(Lineage, ItPassesOnWhatWasOwedAndNeverSealedUnlessTheDiskIsBehind) {
   EXPECT_TRUE(unsealed(4).empty());
 }
 
+TEST(Lineage, ItPassesOnTheOriginOnlyAfterAFailureInTheSameRunAndBoot) {
+  const Instant origin(std::chrono::seconds(40));
+  Lineage first(0, std::nullopt);
+  first.enrol(1, 20, 2);
+  first.begin(1, 0, 0);
+  first.note_origin(origin + std::chrono::seconds(4), 7);
+  first.note_origin(origin, 7);
+  const auto passed_on = [&](Death death, RunId run, std::uint64_t boot) {
+    Lineage second(0, Predecessor{*first.progress(), death});
+    second.enrol(run, 20, 2);
+    return second.origin_before_a_failure(boot);
+  };
+  EXPECT_EQ(passed_on(Death::kFailed, 1, 7), origin);
+  EXPECT_EQ(passed_on(Death::kInDoubt, 1, 7), origin);
+  EXPECT_EQ(passed_on(Death::kKilled, 1, 7), std::nullopt);
+  EXPECT_EQ(passed_on(Death::kFailed, 2, 7), std::nullopt);
+  EXPECT_EQ(passed_on(Death::kFailed, 1, 8), std::nullopt);
+}
+
 TEST(Lineage, ALaterRunClosesAnUnfinishedOneButNotAfterAMark) {
   const std::optional<Incarnation> closing = Lineage(0, kDead).enrol(2, 50, 2);
   ASSERT_TRUE(closing);
@@ -157,13 +176,15 @@ TEST(ProgressRecord, TellsHowItsProcessEnded) {
   EXPECT_EQ(death(), Death::kFailed);
 }
 
-TEST(ProgressRecord, KeepsWhatWasNeverSealed) {
+TEST(ProgressRecord, KeepsWhatWasNeverSealedAndTheOrigin) {
   const TemporaryDirectory folder;
   Loop loop;
   const Subscription look_again = loop.every(std::chrono::milliseconds(10), [] {});
   ProgressRecord record(loop, folder / "progress");
   IncarnationProgress progress = kDead.progress;
   progress.unsealed = {4, 6};
+  progress.origin = Instant(std::chrono::seconds(40));
+  progress.boot = 7;
   record.write(progress);
   ASSERT_TRUE(
       loop.run_until([&] { return read_progress(folder / "progress").has_value(); }, kPatience));

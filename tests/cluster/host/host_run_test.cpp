@@ -64,6 +64,7 @@ class HostRunTest : public testing::Test {
         HostRunHandlers{
             .clock = [this] { return read_clock(); },
             .predecessors_end = [this] { return predecessors_end; },
+            .origin_before_a_failure = [this] { return origin_before_a_failure; },
             .follows_a_failure = [this] { return follows_a_failure; },
             .began_on_time = [this] { return began_on_time; },
             .began = [this](std::uint32_t first) { first_segment = first; },
@@ -127,6 +128,7 @@ class HostRunTest : public testing::Test {
   Duration doubt{};
   Duration started_ago{};
   std::uint32_t predecessors_end = 0;
+  std::optional<Instant> origin_before_a_failure;
   bool follows_a_failure = false;
   bool began_on_time = true;
   bool has_guide = true;
@@ -492,6 +494,44 @@ TEST_F(LeapAfterAStartTest, IsAPauseIfTheClockWasRightAtFirst) {
   EXPECT_THAT(outcomes_with_a_leap_at(1100ms), Each(Not(absent(Absence::kPresent))));
   EXPECT_EQ(batches.at(50).excuse, Excuse::kPause);
   EXPECT_FALSE(batches.at(50).stands_for_a_gap);
+}
+
+class StartAfterAFailureTest : public HostRunTest {
+ protected:
+  // The failed process's clock would now say 10 s.
+  void SetUp() override {
+    start(100, 200, 100);
+    origin_before_a_failure = BootClock::now() - 10s;
+  }
+
+  void TearDown() override {
+    set_time(1h);
+    finish();
+  }
+};
+
+TEST_F(StartAfterAFailureTest, WaitsForTheCorrectionOfAClockThatIsBehind) {
+  set_time(1s);
+  EXPECT_EQ(first_segment, std::nullopt);
+  set_time(15s);
+  EXPECT_THAT(first_segment, testing::Optional(testing::Gt(50U)));
+}
+
+TEST_F(StartAfterAFailureTest, GoesByThatClockOnceANewReadingBearsItOut) {
+  readings = {{BootClock::now() - 1ms, 1s}};
+  set_time(1s);
+  EXPECT_EQ(first_segment, std::nullopt) << "the reading is older than the first answer";
+  readings = {{BootClock::now(), 1min}};
+  set_time(1s);
+  EXPECT_EQ(first_segment, std::nullopt) << "the reading is ahead too";
+  readings = {{BootClock::now(), 2s}};
+  set_time(1s);
+  EXPECT_THAT(first_segment, testing::Optional(testing::Lt(10U)));
+}
+
+TEST_F(StartAfterAFailureTest, NeedsNoReadingIfTheClockIsNotBehind) {
+  set_time(15s);
+  EXPECT_NE(first_segment, std::nullopt);
 }
 
 TEST_F(HostRunTest, WhatNobodyConfirmedSaysSoAndAReadingAfterTheRunIsReported) {
