@@ -30,4 +30,4 @@ Case V481, and `HostClocksTest.AnUnconfirmedDecodeSaysNothingAgainstItsHostsConf
 
 ## Left over
 
-By reading, a phone that the process in the past served worse still counts with its lower layer, as in any overlap.
+A phone that the process in the past served worse still counts with its lower layer: [V500](V500-unfed-in-the-past.md).

@@ -1,6 +1,7 @@
 """The bugs that are open. Their tests are expected to fail."""
 
 OPEN = {
+    "V500",
     "V482",
     "V478",
     "V455",

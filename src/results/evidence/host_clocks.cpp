@@ -119,7 +119,9 @@ void HostClocks::demand_confirmation(Batch& batch, bool is_cut_off,
     Outcome& outcome = batch.outcomes[seat];
     if (twin != segment.end() && batch.format > kFormatOf06 && outcome.layer > 0) {
       const Outcome sure = twin->outcomes[seat];
-      if (sure.absent == Absence::kPresent && sure.layer <= outcome.layer) {
+      const bool hides_no_miss =
+          sure.absent == Absence::kPresent || (sure.layer > 0 && outcome.layer >= targets[seat]);
+      if (hides_no_miss && sure.layer <= outcome.layer) {
         outcome = sure;
         continue;
       }

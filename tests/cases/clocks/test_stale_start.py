@@ -13,6 +13,7 @@ from cases.marks import fault_case
 
 FREEZE = 6
 SHORTER_FREEZE = 4
+FREEZE_BEYOND_THE_PLANS = 10
 LONG_PAUSE = 5
 
 
@@ -116,6 +117,43 @@ def test_acknowledged_outcomes_outlast_a_long_stay_in_the_past():
     cluster.signal(signal.SIGCONT, *others)
     run.process.send_signal(signal.SIGCONT)
     cluster.start("host-1")
+    run.result()
+    after = {row[:2]: row for row in rows(run.out)}
+    changed = [after.get(row[:2]) for row in before if after.get(row[:2]) != row]
+    conclude(
+        not changed,
+        f"{run.verdict}; {len(changed)} of {len(before)} exported decodes changed: {changed[::20]}",
+    )
+
+
+@fault_case("V500")
+def test_acknowledged_outcomes_outlast_a_stale_tower_that_runs_out_of_plans():
+    """As V413, but the others pause for 8.5 s, and the stale tower runs out of plans meanwhile.
+    The new process lives to be corrected.
+
+    With --control, the tower's clock goes on while it is stopped.
+    """
+    clock = OwnClock()
+    cluster = small_cluster(2, FORTY_PHONES, prefix=lambda n: clock.prefix * (n == "tower-1"))
+    cluster.start().serving()
+    run = cluster.run("match", "--segments=23", "--wait=20", *sets(plan_ahead=4)).on_air()
+    run.at(1.5)
+    cluster.signal(signal.SIGSTOP, "tower-1")
+    time.sleep(FREEZE_BEYOND_THE_PLANS + 0.01)
+    clock.put_forward(0 if CONTROL else -FREEZE_BEYOND_THE_PLANS)
+    cluster.await_reports()
+    before = [row for row in rows(run.out) if row.phone % 2 == 0 and row.layer > 0]
+    need(before, "nothing was reported")
+    others = ("tower-2", "host-2", *STORES)
+    run.process.send_signal(signal.SIGSTOP)
+    cluster.signal(signal.SIGSTOP, *others)
+    cluster.kill("host-1")
+    cluster.wipe("host-1")
+    cluster.start("host-1")
+    cluster.signal(signal.SIGCONT, "tower-1")
+    time.sleep(8.5)
+    cluster.signal(signal.SIGCONT, *others)
+    run.process.send_signal(signal.SIGCONT)
     run.result()
     after = {row[:2]: row for row in rows(run.out)}
     changed = [after.get(row[:2]) for row in before if after.get(row[:2]) != row]

@@ -62,6 +62,9 @@ TEST_F(HostClocksTest, AnUnconfirmedDecodeSaysNothingAgainstItsHostsConfirmedBat
   EXPECT_THAT(judged(), ElementsAre(kBaseOnly, kInDoubt));
   others.back().outcomes.front() = {0, Cause::kMissed, Absence::kPaused};
   EXPECT_THAT(judged(), ElementsAre(kInDoubt, kInDoubt));
+  constexpr Outcome kPausedLater{1, Cause::kMissed, Absence::kPaused};
+  others.back().outcomes = {kPausedLater, kPausedLater};
+  EXPECT_THAT(judged(), ElementsAre(kPausedLater, kInDoubt));
 }
 
 TEST_F(HostClocksTest, ButItStillDoesInAnEarlierReleasesRun) {
