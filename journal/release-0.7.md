@@ -46,10 +46,10 @@ but for a fetch into a new directory after the plans were dropped, which is V311
 
 ## After those checks
 
-Eight models [tested 11b067f0, and then its fixes](tests-of-11b067f0/). Their finds have files from V400 on. Our own fixes had caused six: V413, V471, V472, V475, V478 and V480. Another fix widened V470.
+Eight models [tested 11b067f0, and then its fixes](tests-of-11b067f0/). Their finds have files from V400 on. Our own fixes had caused seven: V413, V471, V472, V475, V478, V480 and V505. Another fix widened V470.
 
 ## Not checked
 
 - Anything on separate machines, and either long trial on the commits after its own.
-- The whole list of promises after 1033be44. Later tests covered what the later fixes touched, but for the mends of V472, V475 to V477 and V501.
+- The whole list of promises after 1033be44. Later tests covered what the later fixes touched, but for the mends of V472, V475 to V477, V501 and V505.
 - Real systemd, Debian 13, `dpkg -i` on a clean system, and a kernel before 6.15.

@@ -31,7 +31,7 @@ After an ordinary restart the clocks agree, so it begins at once, and a kill is 
 ## Cost
 
 16 bytes of `progress` that were unused, and one more write without a sync at a start and whenever the clock has moved by 25 ms.
-A kill during the wait does not end the crash's gap. If the crashed process's clock was wrongly ahead, the host plays nothing until it gets a reading.
+A kill during the wait does not end the crash's gap. If the crashed process's clock was wrongly ahead, the host plays nothing until it gets a reading, or has [waited out the difference](V505-crashed-host-waits-for-ever.md).
 
 ## Test
 

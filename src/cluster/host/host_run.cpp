@@ -192,10 +192,12 @@ void HostRun::read_clock(Instant now) {
 
 // A failure's gap ends where this process begins, and its record of that cannot be taken back. A
 // clock that is behind the failed process's may come from a peer that stood still. So it must be
-// corrected first, or borne out by a reading, which a slow link may have loosened.
+// corrected first, or borne out by a reading, which a slow link may have loosened. Where
+// nobody can do that, it must reach the time at which the wait began, so the gap is not cut short.
 bool HostRun::may_begin_by(const RunClock& clock, Instant now) {
   const std::optional<Instant> origin = handlers_.origin_before_a_failure();
-  if (!origin || now - *origin <= clock.at_most(now) + kMostSlip) return true;
+  if (!origin || behind_since_.value_or(now) - *origin <= clock.at_most(now) + kMostSlip)
+    return true;
   if (!behind_since_) {
     behind_since_ = now;
     spdlog::warn("its peers' time is {:.2f} s behind its last process's, and awaits confirmation",

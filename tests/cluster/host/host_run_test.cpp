@@ -529,6 +529,12 @@ TEST_F(StartAfterAFailureTest, GoesByThatClockOnceANewReadingBearsItOut) {
   EXPECT_THAT(first_segment, testing::Optional(testing::Lt(10U)));
 }
 
+TEST_F(StartAfterAFailureTest, WithNoReadingItWaitsUntilThatClockHasReachedItsStart) {
+  set_time(9500ms);
+  ASSERT_TRUE(loop.run_until([&] { return first_segment.has_value(); }, kPatience));
+  EXPECT_GE(*first_segment, 50U);
+}
+
 TEST_F(StartAfterAFailureTest, NeedsNoReadingIfTheClockIsNotBehind) {
   set_time(15s);
   EXPECT_NE(first_segment, std::nullopt);
