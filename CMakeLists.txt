@@ -3,11 +3,12 @@ project(layercast VERSION 0.7.0 LANGUAGES CXX
   DESCRIPTION "Plans and rehearses the broadcast of layered video to a crowd of phones")
 
 # Needs only the core's libraries; the time that it saves was not measured. It is off, because it
-# gives no program. Turn it on for the library alone, as on aarch64. See journal/build.md.
+# gives no program. Turn it on for the library alone, as on aarch64. See journal/decisions/build.md.
 option(LAYERCAST_CORE_ONLY "Build only src/core and its library, without the program" OFF)
 option(LAYERCAST_TESTS "Build the tests" ON)
 # These two find faults of memory and threads. They are off, because the program is then too slow
-# for real time, by a factor that was not measured. .ci/build turns them on. See journal/build.md.
+# for real time, by a factor that was not measured. .ci/build turns them on.
+# See journal/decisions/build.md.
 option(LAYERCAST_FUZZ "Instrument the code for libFuzzer; needs clang and a sanitizer" OFF)
 set(LAYERCAST_SANITIZE "" CACHE STRING "Sanitizers to build with, as -fsanitize takes them")
 

@@ -19,7 +19,7 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Leads
 
-Testers saw most of these once, or only read them. None has been traced. The [last tests](tests-of-11b067f0/) list more.
+Testers saw most of these once, or only read them. None has been traced. The [last tests](checks/tests-of-11b067f0/) list more.
 
 - Restoring a mid-run backup of every node can give `cut_off` rows to phones that had decoded. It did not in 18 tries, with nodes stopped in several orders and restored after the run.
   One had such rows before the restore, on hosts that outlived the back end by 3 s. That is the rule for decodes that no reading confirms.

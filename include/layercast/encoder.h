@@ -39,7 +39,7 @@ enum class Oversize {
   // Send as many layers, from the base up, as the run's prices find worth their slots. A segment
   // that can keep the promises is sent just as with kThrow. A live sender then survives any peak;
   // that gain was not measured. It is off, because a target may be lost with no exception. Turn it
-  // on if you check `layers_sent`. See journal/library.md in Layercast's source.
+  // on if you check `layers_sent`. See journal/decisions/library.md in Layercast's source.
   kShed,
 };
 

@@ -14,7 +14,7 @@ A commit crosses a tower's connection to etcd, etcd's own to a follower, and tho
 so only a timer repairs a loss. It takes 200 ms, and doubles whenever the packet or its acknowledgement is lost again. Three things
 made that worse:
 
-- A stall of 500 ms on etcd's streams ends its leader's term, and the followers [called needless elections](../slow-leader.md) on top.
+- A stall of 500 ms on etcd's streams ends its leader's term, and the followers [called needless elections](../decisions/slow-leader.md) on top.
 - A tower that gives up on a request closes the connection, and a new handshake seldom fits in the next 400 ms.
 - Stalls were longer under BBR. `ss` showed a round trip of 216 ms and a timer of 1.9 s on a path of 0.1 ms. I take that for its pacing, since
   it treats steady loss as a rate limit, but did not trace it.
@@ -41,7 +41,7 @@ in which neither tower had a commit confirmed. The floor is one segment, 0.25 s.
 | **The last, without the requests side by side** | 0.3 to 0.4 | 0 | 0 of 8 |
 
 My first guess was the closed connections, which fill the log. I built requests that go on side by side, and they hardly helped,
-because both towers wait for the same stalls inside etcd. That is [a patch](../store-attempts.patch) now. A cap of 1 s on the timer added nothing.
+because both towers wait for the same stalls inside etcd. That is [a patch](../patches/store-attempts.patch) now. A cap of 1 s on the timer added nothing.
 
 ## Cost
 

@@ -10,7 +10,7 @@ expired since, and a fetch found all 80 outcomes unreported.
 
 ## Cause
 
-The list asked only the store. [Its list of whole runs](../whole-runs.md) only grows, unless all three members go back.
+The list asked only the store. [Its list of whole runs](../decisions/whole-runs.md) only grows, unless all three members go back.
 
 ## Fix
 

@@ -24,7 +24,7 @@ and promises nothing. Taking the restriction's plan at every budget would have c
 ## Cost
 
 With `protect = "group"` or a choice of modes, planning takes one more search for each restriction.
-[The table of costs](../costs-0.5.md) has the time.
+[The table of costs](../measurements/costs-0.5.md) has the time.
 
 ## Test
 

@@ -24,4 +24,4 @@ unchanged, and the choice of codes still shows no progress.
 
 ## Test
 
-`tests/cases`, case B45. Since [the law](../planning-by-the-law.md) these layers have XOR rows again, and no decoder is sampled.
+`tests/cases`, case B45. Since [the law](../decisions/planning-by-the-law.md) these layers have XOR rows again, and no decoder is sampled.

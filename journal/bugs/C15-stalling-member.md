@@ -22,7 +22,7 @@ First that of [P10](P10-one-plan-at-a-time.md): all plans that are due share one
 cure, but one later run of the case still lost 7 segments.
 
 Now the two followers replace a leader that is slow, without its help. A tower also leaves a member that holds up its
-writes, and asks the next one a small question before it sends a large write. [slow-leader.md](../slow-leader.md) has the
+writes, and asks the next one a small question before it sends a large write. [slow-leader.md](../decisions/slow-leader.md) has the
 measurements and the other options.
 
 ## Cost

@@ -20,7 +20,7 @@ worth of a round trip, so a lone one suffices too. A link's round trip is its qu
 the queue that the fetch itself makes, and feed on itself. Usual streams in a data centre still get 200 kB.
 
 Two rivals were compared on paper alone. Several small requests under way need a timer to pace them, or they arrive
-together all the same. TCP would pace a large fetch, but [lead.md](../lead.md) found it too slow on a lossy link.
+together all the same. TCP would pace a large fetch, but [lead.md](../decisions/lead.md) found it too slow on a lossy link.
 
 ## Cost
 

@@ -30,7 +30,7 @@ with all three alive. Neither was traced.
 ## Fix
 
 Every dial, the first too, has quick attempts beside it, so a lost SYN costs 30 ms at first. And a connection has the store's eager timer for its first second or so,
-in which a host exchanges about ten messages in turn. [The design](../dialling.md) has the options.
+in which a host exchanges about ten messages in turn. [The design](../decisions/dialling.md) has the options.
 
 ## Cost
 

@@ -57,4 +57,4 @@ restarts and none between. We did not find out why: other work could use those c
 `Sizing.SetsCoresAsideIfTheScenarioRestartsTheBackEnd`, `Sizing.NodesThatStartAgainKeepToTheCoresThatThePhonesCanSpare`,
 `Sizing.ABusyTowerOnAirDoesNotWaitAmongNodesThatStart`, and `test_hosts_keep_off_the_cores_on_which_the_back_end_restarts` in `tests/cli/test_run.py`.
 
-The case now reads the CPUs of every thread, and still holds misses to the same limit: see [steady-tests.md](../steady-tests.md).
+The case now reads the CPUs of every thread, and still holds misses to the same limit: see [steady-tests.md](../decisions/steady-tests.md).

@@ -24,4 +24,4 @@ Up to 0.2 s of trial for each kind, and a smaller crowd where there are events o
 
 ## Test
 
-`tests/cases`, case H3, and `DearestSegments.AreFoundWithFewTrialsInALongRun`. [A search](../dearest-segments.md) has since replaced the kinds of weather.
+`tests/cases`, case H3, and `DearestSegments.AreFoundWithFewTrialsInALongRun`. [A search](../decisions/dearest-segments.md) has since replaced the kinds of weather.

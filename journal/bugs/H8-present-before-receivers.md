@@ -24,4 +24,4 @@ None.
 
 `tests/cases`, case H8. `HostRunTest.AHostsOwnResumptionCountsFromItsStart`.
 
-The case holds the receivers' start up by a script, and no longer by their number: see [steady-tests.md](../steady-tests.md).
+The case holds the receivers' start up by a script, and no longer by their number: see [steady-tests.md](../decisions/steady-tests.md).

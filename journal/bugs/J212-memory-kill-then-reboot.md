@@ -32,7 +32,7 @@ No program that has only its own processes, disk and links can tell it from one.
 Every design thus gives both one verdict, and it is wrong for one. The proof fails only where something outside the product keeps the kernel's log and lets the node read it, or where
 a process of the node survives. A supervisor that survives already records the finding.
 
-We built a witness, which is kept in [memory-kill-witness.patch](../memory-kill-witness.patch). A host forks a detached process as it starts. That waits
+We built a witness, which is kept in [memory-kill-witness.patch](../patches/memory-kill-witness.patch). A host forks a detached process as it starts. That waits
 for the host's end, compares the count, and syncs the finding into `progress`. Each history ran twice, with a reboot before the next start:
 
 | History | Verdict |

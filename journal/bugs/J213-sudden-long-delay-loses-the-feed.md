@@ -14,9 +14,9 @@ The step is a silence of every parent, so the host dropped its links and dialled
 
 ## Fix
 
-The host keeps a silent link while it dials beside it, and holds back what comes on it until a dial has told a healed cut from a slow way. See [the design](../dialling.md#a-silent-link).
+The host keeps a silent link while it dials beside it, and holds back what comes on it until a dial has told a healed cut from a slow way. See [the design](../decisions/dialling.md#a-silent-link).
 
-[An earlier fix was built](../links-rival-dials.patch), and not kept. In it the host keeps a silent link while it dials beside it, and drops it only when a dial is answered within its 150 ms. If the old link
+[An earlier fix was built](../patches/links-rival-dials.patch), and not kept. In it the host keeps a silent link while it dials beside it, and drops it only when a dial is answered within its 150 ms. If the old link
 is heard again and a whole dial after that gets no answer, the way has only slowed, and the dials end.
 
 To end them as soon as the old link is heard lost by reasoning. After a cut, TCP may resume one way a second before the other, and the host's fetches would wait for that.

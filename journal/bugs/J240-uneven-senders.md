@@ -17,7 +17,7 @@ rows.
 ## Fix
 
 Such a column now has only its mean step and its usual pause, and only a gap that stands apart from the pauses is a
-skip. [The page on clocks](../clocks-in-tables.md#uneven-senders) says how the reader tells such a sender, and what
+skip. [The page on clocks](../decisions/clocks-in-tables.md#uneven-senders) says how the reader tells such a sender, and what
 failed.
 
 ## Cost

@@ -20,7 +20,7 @@ uneven has the same rate.
 ## Fix
 
 A steady sender's rows are missing by as much as they fall behind the clock for good. That needs no single row to show, so it holds
-beside jitter, bursts, whole seconds and whole minutes. See [replay by time](../replay-by-time.md).
+beside jitter, bursts, whole seconds and whole minutes. See [replay by time](../decisions/replay-by-time.md).
 
 Two things remain that no reader can see. Under 0.1% of the rows is what two clocks drift apart. And a sender at random times that
 loses rows at random is a sender at random times with a lower rate: the two files have the same distribution. It is refused where

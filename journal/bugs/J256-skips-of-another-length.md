@@ -21,7 +21,7 @@ ways.
   writes the same file. So it is where the sender plainly slows down for a while. M106 is what remains of that.
 - Digits that may be a number or a packed time are refused, unless the end of some minute tells.
 
-[An earlier attempt](../clocks-earlier-key-frames.patch) let a rush excuse a gap only if it takes the rows as far ahead as they have
+[An earlier attempt](../patches/clocks-earlier-key-frames.patch) let a rush excuse a gap only if it takes the rows as far ahead as they have
 been before. Of 400 uneven senders with a stall and no loss, it refused 315, where 127 were refused without it. We now accept
 such refusals: see J257.
 

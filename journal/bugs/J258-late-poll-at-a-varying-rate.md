@@ -19,7 +19,7 @@ bridged.
 B243 and B244 mended steady rates, and brought the wrong files from 51 to 27. J345 mended most files in which the polls
 are missing. Of those, 200 in 3,628 are still refused, or get losses from `skips`.
 
-[One attempt](../tables-late-polls.patch) took a silence for a late poll if a row beside it stands out, and they have
+[One attempt](../patches/tables-late-polls.patch) took a silence for a late poll if a row beside it stands out, and they have
 all their packets at the rate of their quiet neighbours. It passes the case, and brought the wrong files among 1,729
 with late polls from 500 to 74. But 51 files that were right became wrong, mostly by losing part of a true outage. At
 the rate of the busy neighbours it mended a quarter, and spoiled 7. We dropped both, since the case's rows are also

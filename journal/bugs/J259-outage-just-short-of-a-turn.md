@@ -20,7 +20,7 @@ gap, and nothing else is lacking. Otherwise the file is refused with the line. B
 
 A joined piece of a narrow counter that counts straight on from one that lacks part of `sent` is refused until `first` is given.
 
-[An earlier attempt](../tables-short-turns.patch) took every step back through two repeats for the turn. It mended 266 of 268 wrong
+[An earlier attempt](../patches/tables-short-turns.patch) took every step back through two repeats for the turn. It mended 266 of 268 wrong
 walks, but cut the outage in two in all 482 walks that also had a few true repeats.
 
 ## Cost

@@ -15,7 +15,7 @@ or if `run` ends the run first. In one trial in which the network returned after
 ## Fix
 
 Members second a tower so that a run outlives the operator and the other tower. So their word is now enough only if the other tower was indeed off air, which its own records show.
-A reading says for how long only members have seconded it, and a batch that rests on such a reading says so. [Confirmed deadlines](../confirmed-deadlines.md#a-tower-that-only-members-second) has the rule and its rivals.
+A reading says for how long only members have seconded it, and a batch that rests on such a reading says so. [Confirmed deadlines](../decisions/confirmed-deadlines.md#a-tower-that-only-members-second) has the rule and its rivals.
 
 ## Cost
 

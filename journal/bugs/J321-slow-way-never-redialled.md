@@ -14,7 +14,7 @@ Any link that had closed gave up a dial after 150 ms, and 1 ms more for each 32 
 
 ## Fix
 
-The first attempt stands while quick ones are made beside it. See [the design](../dialling.md).
+The first attempt stands while quick ones are made beside it. See [the design](../decisions/dialling.md).
 
 ## Cost
 

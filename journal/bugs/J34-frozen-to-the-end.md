@@ -19,7 +19,7 @@ In this case the two hosts also answered each other, and agreed, since they had 
 The burden of proof is turned round. A layer counts only if a reading of the run time, taken after the decode and
 traceable to the operator or a tower, shows that it met its deadline. A batch without one says so, a later mark can
 supply it, and until then its outcomes are `in_doubt`. The operator now tells the time to hosts on its own machine too,
-so towers that are dead at the end leave nothing in doubt. [confirmed-deadlines.md](../confirmed-deadlines.md) has
+so towers that are dead at the end leave nothing in doubt. [confirmed-deadlines.md](../decisions/confirmed-deadlines.md) has
 the design and the options that lost.
 
 It was first left open because both cures that came to mind seemed to fail: held batches would leave a host that is

@@ -17,7 +17,7 @@ as lost may lie further back.
 ## Tried first
 
 A late packet and a duplicate after a true loss give the same rows, such as losses of `1,0,0,-1`. [One
-attempt](../tables-late-packets.patch) took a loss back from any earlier row that had few. It mended 54 of the 61. But
+attempt](../patches/tables-late-packets.patch) took a loss back from any earlier row that had few. It mended 54 of the 61. But
 it hid true losses in 340 of 500 files with duplicates, so we dropped it.
 
 The refusal of running totals is not mended. For plain counts no reader can tell: the two walks above give the same file, and lose 0 and 1 packets. We read the loss. With rows of a second it is

@@ -23,7 +23,7 @@ would do. Sizing takes the same measure from its sample of real receivers.
 Our first limit let the starts fill half of the two segments. It accepted the 400 on two cores, where they took 3. Their exits and the host's notice of them cost as much as the
 starts, so that left no slack. The limit was then a third, and is an eighth since [J261](J261-restarts-at-the-limit.md).
 
-[The design](../receivers.md#starting-many-at-once) has the options.
+[The design](../decisions/receivers.md#starting-many-at-once) has the options.
 
 ## Cost
 

@@ -23,7 +23,7 @@ I checked that proof again. It holds for the store, which opens with no other no
 do know: a tower while the segment is still to come, and the hosts' reports afterwards. The tower needs no help, since it airs what its disk has.
 A fetch now [asks the reports](J223-tie-and-the-hosts-word.md), so a tie no longer costs an aired run its verdict. What stays open is a tower that lacks the plan,
 which is off air for that segment. The other tower could settle the tie for it, but only by overwriting a key, and every
-ledger's rules rest on keys being written once. That was not built. Nor were [digests of all plans](../plans-without-etcd.md), which would settle a tie, but must be made before air time.
+ledger's rules rest on keys being written once. That was not built. Nor were [digests of all plans](../decisions/plans-without-etcd.md), which would settle a tie, but must be made before air time.
 
 Otherwise the cure is to keep the state from arising. Within a generation etcd gives a key one value, so a tie needs a ledger
 that ranks a value under the wrong generation. A crash during a join did that, and no longer does: see
@@ -36,7 +36,7 @@ another way, in a [salvage](B101-salvage-of-an-overruled-plan.md). These are the
 
 ### An attempt
 
-[This patch](../ties-by-content.patch) settles a tie by what the values say. A value that is no plan of its own segment makes no claim. Of two that are, a tower takes the one that it would propose itself.
+[This patch](../patches/ties-by-content.patch) settles a tie by what the values say. A value that is no plan of its own segment makes no claim. Of two that are, a tower takes the one that it would propose itself.
 
 Case K7 then passes, but only because it plants another segment's plan, which no fault can put there: ledgers seal each value with its key.
 In a true tie, which the unit test below plants, a tower got its own proposal with nothing to show that it was the confirmed one. So the patch was not kept.

@@ -51,7 +51,7 @@ after that. Sizing also adds a quarter to their cost, for wakes that fall uneven
 
 We could not tell whether that one miss came from other work on the machine. Later, eight accepted runs up to the limit [missed nothing](J262-hint-at-receivers-is-refused.md).
 
-[The design](../run-sizing.md#what-a-receiver-costs) has the options.
+[The design](../decisions/run-sizing.md#what-a-receiver-costs) has the options.
 
 ## Cost
 

@@ -6,8 +6,8 @@ Found by: a model's reading of the journal and the manual of c1d3c1c7.
 ## How it showed
 
 Earlier trials missed 9,582 outcomes at 13,400 phones a core, 1,041 in a medium match, and 31 under `--fit`.
-Of [twenty generated runs](../admission.md#twenty-runs-at-the-limit) at the largest accepted crowd, one missed 4.7% of its first segment.
-[One run in four](../release-0.7.md#the-bugs-first-scripts) of T109's script, which has cuts, missed 0.5% under `--fit`. That was not traced.
+Of [twenty generated runs](../decisions/admission.md#twenty-runs-at-the-limit) at the largest accepted crowd, one missed 4.7% of its first segment.
+[One run in four](../checks/release-0.7.md#the-bugs-first-scripts) of T109's script, which has cuts, missed 0.5% under `--fit`. That was not traced.
 
 ## Cause
 

@@ -5,7 +5,7 @@ Found by: a model's reading of the journal and the manual of c1d3c1c7.
 
 ## How it showed
 
-In [streams](../streams.md), fixed packets were advised at 2,754 slots and the planned event at 1,589, though at other risks.
+In [streams](../decisions/streams.md), fixed packets were advised at 2,754 slots and the planned event at 1,589, though at other risks.
 
 ## Cause
 

@@ -1,7 +1,7 @@
 # KA14: A few lost hosts leave a run `incomplete`
 
 Status: open
-Found by: the [check of the promises](../promise-check-0.6.md), run by a model.
+Found by: the [check of the promises](../checks/promise-check-0.6.md), run by a model.
 
 ## How it showed
 
@@ -27,7 +27,7 @@ What its feed had already lost stays in doubt.
 | Date it back to when its links closed | By arithmetic, four segments of 1 s stay in doubt, which is 1% of such a drill. |
 | Record when each link fell silent | Rolls, batches and towers' records would all grow, and idle links are quiet for 1.5 s anyway. |
 
-That left one segment in doubt for seven, but gave a false `kept`: see [V7](V7-gone-from-what-it-played.md). [The patch](../date-back-a-lost-host.patch) is kept.
+That left one segment in doubt for seven, but gave a false `kept`: see [V7](V7-gone-from-what-it-played.md). [The patch](../patches/date-back-a-lost-host.patch) is kept.
 
 The next idea was to date it back to the last slot that it took. But its parents do not know that, as a trial shows. Each fault struck at 2.8 s:
 
@@ -46,7 +46,7 @@ Three rules for those two were tried, each once.
 | At most 2 s before that | 4 | The same two fail. |
 | The same, if it begins 3 s after the first unreported deadline, and all other feeders have reported it | 5 | All pass, and so does case V7. |
 
-[The patch](../gone-before-links-close.patch) has the third. It reads only what is stored already, so it would change the verdicts of stored runs unless the format's number were raised.
+[The patch](../patches/gone-before-links-close.patch) has the third. It reads only what is stored already, so it would change the verdicts of stored runs unless the format's number were raised.
 Nor is it shown to be sound: its 3 s rest on trials, and no record says that the host took no later slot. Hosts that fell mute at 2.1, 2.5 and 2.9 s were first `cut_off` in segments 5, 5 and 6.
 A sound rule needs parents that stop sending to a silent child, and record when.
 

@@ -5,7 +5,7 @@ Found by: a model's reading of the journal and the manual of c1d3c1c7.
 
 ## How it showed
 
-With UDP blocked, 2% loss on a round trip of 20 ms [lost three quarters of the outcomes](../lead.md) of 24 hosts in the lab.
+With UDP blocked, 2% loss on a round trip of 20 ms [lost three quarters of the outcomes](../decisions/lead.md) of 24 hosts in the lab.
 
 ## Cause
 

@@ -10,10 +10,10 @@ It now reads them all, which costs one more reading of those files. `TowersTrial
 
 ## What remains
 
-More nodes than a run can spare may fail between its [trial](../taking-the-air.md) and air time. `run` then exits with status 4, and the old run has ended.
+More nodes than a run can spare may fail between its [trial](../decisions/taking-the-air.md) and air time. `run` then exits with status 4, and the old run has ended.
 Case KA20 of `tests/cases` shows it, and is expected to fail.
 
 No order of steps closes that window. Some message ends the old run, and a node may die just after its last word before that. `run` must then refuse, or air with fewer nodes than it was
 told to need. Nodes that hold two runs at once would shorten the window, and that was not built.
 
-`stop` also fails if two collectors are dead and a fault holds the store down. That is as the manual says: [lifting the fault](../lifted-faults.md) without their record could give a false `kept`.
+`stop` also fails if two collectors are dead and a fault holds the store down. That is as the manual says: [lifting the fault](../decisions/lifted-faults.md) without their record could give a false `kept`.

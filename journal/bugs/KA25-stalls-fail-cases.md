@@ -5,7 +5,7 @@ Found by: a model's reading of the journal and the manual of c1d3c1c7.
 
 - What happens: A stall of the machine still fails any case that demands `kept`, `HostRunTest`, and trials that then cannot tell. H14 allows 40 ms,
   and once took 100 for no known reason.
-- Sources: journal/test-margins.md; journal/machine-stalls.md; journal/test-clock.md.
+- Sources: journal/measurements/test-margins.md; journal/decisions/machine-stalls.md; journal/decisions/test-clock.md.
 - Tried: A witness of stalls, for schedules only.
 - Fix (not tried): Let the cases use the witness as the judge does.
 - It was not reproduced for this page.

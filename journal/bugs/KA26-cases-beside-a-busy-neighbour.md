@@ -5,7 +5,7 @@ Found by: a model's reading of the journal and the manual of c1d3c1c7.
 
 - What happens: H2, H3 and H12 fail beside a busy neighbour, and H12 has failed CI. B122, C3, C9, C12, C23 and O38 failed under load, and were left.
   The cause was never proved.
-- Sources: journal/steady-tests.md; journal/test-scheduler.md.
+- Sources: journal/decisions/steady-tests.md; journal/decisions/test-scheduler.md.
 - Tried: A smaller advised crowd. The heavy ones run alone.
 - Fix (not tried): They may show KA10, so treat them as the product's.
 - It was not reproduced for this page.

@@ -22,7 +22,7 @@ We filled the caps of random plans with 25 random mixes each. They had 2 to 4 la
 | The lines, with every count up to 64 packets | 10 of 3,250 | 0.892 |
 | The lines in four steps, and a slot for each layer | 0 of 5,750 | 0.859 |
 
-It is still no proof for every mix: [the cap](../cap.md) shows what one would cost. Each segment is certified before it is sent.
+It is still no proof for every mix: [the cap](../decisions/cap.md) shows what one would cost. Each segment is certified before it is sent.
 libvpx does not keep to `ladder`'s options, as `ladder` says.
 
 ## Cost

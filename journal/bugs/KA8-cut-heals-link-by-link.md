@@ -1,7 +1,7 @@
 # KA8: A zone's phones count as misses while its cut heals
 
 Status: fixed
-Found by: a [trial on 1,000 machines](../trials-0.6.md), run by a model.
+Found by: a [trial on 1,000 machines](../measurements/trials-0.6.md), run by a model.
 
 ## How it showed
 

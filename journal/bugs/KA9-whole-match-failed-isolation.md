@@ -4,7 +4,7 @@ Status: open, with no case
 Found by: a model's reading of the journal and the manual of c1d3c1c7.
 
 - What happens: The whole match failed isolation: 18,756 outcomes were missed, and 382 batches of unstruck hosts differed.
-- Sources: journal/trials-0.6.md.
+- Sources: journal/measurements/trials-0.6.md.
 - Tried: S480 is the likely cause. A copy of 140 segments, with more slots on a quieter machine, missed none.
-- [Repeated](../release-0.7.md#a-whole-match) at 1033be44, it missed 46,628 outcomes at a snapshot of the virtual machine, and 91 that were not traced.
+- [Repeated](../checks/release-0.7.md#a-whole-match) at 1033be44, it missed 46,628 outcomes at a snapshot of the virtual machine, and 91 that were not traced.
 - Not tried: a machine that runs nothing else, with a trace of its scheduler.

@@ -13,7 +13,7 @@ One thread served the port, handshakes included, with a limit for each read alon
 
 ## Fix
 
-`PageServer` shakes hands and reads without blocking. A thread is taken only for a whole request. See [page-server.md](../page-server.md).
+`PageServer` shakes hands and reads without blocking. A thread is taken only for a whole request. See [page-server.md](../decisions/page-server.md).
 
 ## Cost
 

@@ -13,7 +13,7 @@ The server's destructor waited for every connection, and a request had no time l
 
 ## Fix
 
-The verdict is flushed at once (L15). `PageServer` gives a caller 10 s to ask, and waits for none at its end. See [page-server.md](../page-server.md).
+The verdict is flushed at once (L15). `PageServer` gives a caller 10 s to ask, and waits for none at its end. See [page-server.md](../decisions/page-server.md).
 
 ## Cost
 

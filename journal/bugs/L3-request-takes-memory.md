@@ -13,7 +13,7 @@ cpp-httplib read and unpacked a body of any size before it routed the request.
 
 ## Fix
 
-Both ports are served by `PageServer`, which never reads a body, and at most 64 kB of a request. Refusing POST would have left endless headers. See [page-server.md](../page-server.md).
+Both ports are served by `PageServer`, which never reads a body, and at most 64 kB of a request. Refusing POST would have left endless headers. See [page-server.md](../decisions/page-server.md).
 
 ## Cost
 

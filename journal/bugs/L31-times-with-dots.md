@@ -15,7 +15,7 @@ A column was read in one way only. `14.10.07` became the number 14.10, which ste
 ## Fix
 
 Each way of reading the column is tried, and one that passes over digits cannot prevail. A time that mostly falls is
-read backwards. [The page on clocks](../clocks-in-tables.md) has the method and its trials.
+read backwards. [The page on clocks](../decisions/clocks-in-tables.md) has the method and its trials.
 
 ## Cost
 

@@ -15,7 +15,7 @@ The fix of B4 knew three lengths of a packed time. It was one more special case.
 ## Fix
 
 A time is now taken from a cell's last digits, whatever stands before or between them. [The page on
-clocks](../clocks-in-tables.md) has the method and its trials.
+clocks](../decisions/clocks-in-tables.md) has the method and its trials.
 
 ## Cost
 

@@ -15,7 +15,7 @@ The step was the median one, a single tick, so each row that took two ticks was 
 ## Fix
 
 Where the usual step is not the interval and the mean is, the mean is the step. A clock that often comes early is judged
-over 32 rows, and not 4. [The page on clocks](../clocks-in-tables.md) has the method and its trials.
+over 32 rows, and not 4. [The page on clocks](../decisions/clocks-in-tables.md) has the method and its trials.
 
 ## Cost
 

@@ -15,7 +15,7 @@ The step was the median one, which is the spacing inside a burst. Each pause was
 ## Fix
 
 Where the usual step is not the interval and much of the time passes in pauses, the step is the mean over bursts and
-pauses. Only a gap that is longer than those pauses can be a skip. [The page on clocks](../clocks-in-tables.md) has the
+pauses. Only a gap that is longer than those pauses can be a skip. [The page on clocks](../decisions/clocks-in-tables.md) has the
 method and its trials.
 
 ## Cost

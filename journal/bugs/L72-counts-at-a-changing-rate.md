@@ -16,7 +16,7 @@ and only to the mean before it.
 ## Fix
 
 Each row keeps its own time, and loses the share of it that it lost of its packets. Only rows that hold each other's packets share
-their time, which keeps the outages that iperf3 counts late. See [replay by time](../replay-by-time.md).
+their time, which keeps the outages that iperf3 counts late. See [replay by time](../decisions/replay-by-time.md).
 
 ## Cost
 

@@ -17,7 +17,7 @@ know `segment_ms`.
 ## Fix
 
 A clock that is 1.5 times off throughout is refused, in a table of sizes too, whose reader now knows `segment_ms`. Within that, the
-replay follows the clock, so a slow stretch lasts as long as it did. See [replay by time](../replay-by-time.md).
+replay follows the clock, so a slow stretch lasts as long as it did. See [replay by time](../decisions/replay-by-time.md).
 
 ## Cost
 

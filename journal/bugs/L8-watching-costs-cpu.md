@@ -13,7 +13,7 @@ Debian's cpp-httplib packs each answer with Brotli at its slowest setting.
 
 ## Fix
 
-`PageServer` does not compress. See [page-server.md](../page-server.md).
+`PageServer` does not compress. See [page-server.md](../decisions/page-server.md).
 
 ## Cost
 
@@ -23,4 +23,4 @@ More bytes through a tunnel.
 
 `tests/cases`, case L8.
 
-It checks the answers' headers, and counts polls and judgements. [steady-tests.md](../steady-tests.md) says why it no longer measures CPU time.
+It checks the answers' headers, and counts polls and judgements. [steady-tests.md](../decisions/steady-tests.md) says why it no longer measures CPU time.

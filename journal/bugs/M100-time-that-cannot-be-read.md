@@ -14,7 +14,7 @@ A column that could not be read was taken to be no clock.
 
 ## Fix
 
-A column that is headed as a time is read, or refused with its first unreadable cell. See [replay by time](../replay-by-time.md).
+A column that is headed as a time is read, or refused with its first unreadable cell. See [replay by time](../decisions/replay-by-time.md).
 
 ## Cost
 

@@ -15,7 +15,7 @@ A fade that takes 30 rows of each of those seconds gives the very same file.
 ## Tried first
 
 No reader can tell from that file, and `skips` says to read the fade. Where a dozen ticks in a row lack as many rows, a fade is unlikely,
-and `skips` is refused. [A wider rule](../replay-by-time.md#options) also caught most jittery spells, but refused true fades.
+and `skips` is refused. [A wider rule](../decisions/replay-by-time.md#options) also caught most jittery spells, but refused true fades.
 
 ## Fix
 

@@ -22,7 +22,7 @@ That leaves files in which every row has a key frame, as the tester's own did. T
 ## The design that lost
 
 ac54524 also halved that pace wherever counts vary by over 1%, in case every row has a key frame. It is kept in
-[halved-pace.patch](../halved-pace.patch). The smallest budgets for 100 packets a segment, from 300 s of 30 frames a second with 18 outages. Rows last 1 s.
+[halved-pace.patch](../patches/halved-pace.patch). The smallest budgets for 100 packets a segment, from 300 s of 30 frames a second with 18 outages. Rows last 1 s.
 
 | Key frames | Loss | The true walk | Before | Halved |
 |---|---|---|---|---|

@@ -6,7 +6,7 @@ Found by: the schedule `cut_while_towers_are_silent`.
 ## How it showed
 
 A host's feed had failed for 2 s, since the towers were silent. It was then cut off for 12.8 s, until 0.25 s before a block's end. Its 60 phones were `in_doubt` for that block, and not `cut_off`.
-Two hosts whose cuts began earlier were `cut_off`. It hangs on when the host gets back, so the schedule had passed before. [Quicker dialling](../dialling.md) met it too.
+Two hosts whose cuts began earlier were `cut_off`. It hangs on when the host gets back, so the schedule had passed before. [Quicker dialling](../decisions/dialling.md) met it too.
 
 ## Cause
 

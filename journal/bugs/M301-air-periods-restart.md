@@ -14,7 +14,7 @@ Every frame has one timing, which begins with a window. That is a carrier's only
 ## Fix
 
 Any other period is refused, with the nearest segment lengths that hold it and their budgets. Stored runs replay as they were
-played. [Air periods](../air-periods.md) has the options.
+played. [Air periods](../decisions/air-periods.md) has the options.
 
 ## Cost
 

@@ -15,7 +15,7 @@ either way" was false with `coverage`.
 ## Fix
 
 Both recipes and the claim are withdrawn. The manual says what `mode_loss` assumes, and asks for a trace of each mode.
-[A mode's losses under fading](../modes-under-fading.md) has the figures.
+[A mode's losses under fading](../decisions/modes-under-fading.md) has the figures.
 
 ## Cost
 

@@ -13,7 +13,7 @@ Any collector's answer showed that a host was in reach, even if that collector w
 
 ## Fix
 
-A batch names the collectors that were silent. The verdict believes the others only if they were on the side that had the block. [Zones](../zones.md) has the rule and its rivals.
+A batch names the collectors that were silent. The verdict believes the others only if they were on the side that had the block. [Zones](../decisions/zones.md) has the rule and its rivals.
 
 ## Cost
 

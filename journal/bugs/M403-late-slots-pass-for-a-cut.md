@@ -1,7 +1,7 @@
 # M403: Slots that a failed feed brought late can pass for a cut
 
 Status: fixed
-Found by: a property test of absence, written for [zones](../zones.md).
+Found by: a property test of absence, written for [zones](../decisions/zones.md).
 
 ## How it showed
 

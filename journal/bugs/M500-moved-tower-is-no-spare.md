@@ -14,7 +14,7 @@ A node reads the file once. The running hosts dialled the old address, and readi
 ## Fix
 
 At first a node's status had a digest of each role's addresses. One that differed from the others about a role that it must find was not
-ready. That left M530, and [the registry](../registry.md) has replaced it.
+ready. That left M530, and [the registry](../decisions/registry.md) has replaced it.
 
 | Option | Why not |
 |---|---|

@@ -13,7 +13,7 @@ A host was dead while a run was on air. A second `run` failed with status 4, and
 
 ## Fix
 
-The nodes try the new run first. See [Taking the air](../taking-the-air.md).
+The nodes try the new run first. See [Taking the air](../decisions/taking-the-air.md).
 
 ## Cost
 

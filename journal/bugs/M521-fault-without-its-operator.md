@@ -14,7 +14,7 @@ A fault was logged with its whole length as it struck.
 
 ## Fix
 
-Supervisors store with the collectors that a fault struck, and that it lasted: see [supervisors' records](../fault-records.md).
+Supervisors store with the collectors that a fault struck, and that it lasted: see [supervisors' records](../decisions/fault-records.md).
 
 The first fix had the operator watch its link to the supervisor. That warned of faults that did last, took a dead link for a live one
 ([T303](T303-orders-taken-for-faults.md)), and told nothing of a run fetched without its `log.json`.

@@ -13,7 +13,7 @@ The fix of M500 only compared the nodes' layouts before a run. The hosts still d
 
 ## Fix
 
-Nodes say where they are, and every link follows: see [the registry](../registry.md).
+Nodes say where they are, and every link follows: see [the registry](../decisions/registry.md).
 
 ## Test
 

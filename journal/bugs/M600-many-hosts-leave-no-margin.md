@@ -15,7 +15,7 @@ The nodes took 1.2 to 1.4 of the two cores, and sizing counted 0.4. They also ou
 ## Fix
 
 Sizing counts what the nodes were measured to take, and counts hosts for more as the margin shrinks. This layout is refused, with its hosts as the cause.
-[The design](../run-sizing.md#what-the-nodes-cost) has the runs.
+[The design](../decisions/run-sizing.md#what-the-nodes-cost) has the runs.
 
 ## Cost
 

@@ -14,7 +14,7 @@ It is the tests' fault. They expect slots on air, and a stall that outlasts the 
 
 ## Fix
 
-They run on a [clock that leaves out such stalls](../test-clock.md). Their demands are unchanged.
+They run on a [clock that leaves out such stalls](../decisions/test-clock.md). Their demands are unchanged.
 
 ## Cost
 

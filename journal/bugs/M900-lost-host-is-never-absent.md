@@ -14,7 +14,7 @@ Only a host's own disk could prove it absent.
 
 ## Fix
 
-Others prove it `gone`, or it says goodbye. [Lost hosts](../lost-hosts.md) has the rule.
+Others prove it `gone`, or it says goodbye. [Lost hosts](../decisions/lost-hosts.md) has the rule.
 
 ## Test
 

@@ -1,7 +1,7 @@
 # M901: A host that crashes and cannot start again is never `failed`
 
 Status: fixed
-Found by: the design of the rule for [lost hosts](../lost-hosts.md).
+Found by: the design of the rule for [lost hosts](../decisions/lost-hosts.md).
 
 ## How it showed
 

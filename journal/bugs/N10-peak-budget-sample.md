@@ -18,7 +18,7 @@ could be raised to one above the budget with none at all.
 
 Every segment is sent in the slots of one of at most 64 covers, and each cover is certified for every promise.
 `peak_budget` is a budget at which that and the certificate of the whole run have both passed. See
-[each-segment.md](../each-segment.md).
+[each-segment.md](../decisions/each-segment.md).
 
 ## Cost
 

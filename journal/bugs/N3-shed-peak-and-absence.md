@@ -18,7 +18,7 @@ absence can take the quiet segments and leave the peak.
 A budget is accepted only if each segment keeps `plan_for` by itself, which rests on N10. Planning for the
 mean is behind `shed_peaks = true`. A refusal offers that where it fits, `--best-effort` falls back on it, and
 settings stored without the key read as `true`. The offers of a refusal and the rivals of `--compare` are held
-to the same rule as the plan. [each-segment.md](../each-segment.md) has the design.
+to the same rule as the plan. [each-segment.md](../decisions/each-segment.md) has the design.
 
 ## Cost
 

@@ -27,7 +27,7 @@ Two more faults of the kind went with it. The certifier stopped at the first pha
 figure was then printed as the worst. And an offset that failed a few frames in a hundred could pass as
 chance in a long run. It now does so only if it costs a phone less than one segment.
 
-[Proofs for a few samples](../planner-proofs.md) has the options that lost.
+[Proofs for a few samples](../decisions/planner-proofs.md) has the options that lost.
 
 ## Cost
 

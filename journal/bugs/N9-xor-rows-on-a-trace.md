@@ -29,4 +29,4 @@ Layers above the targets keep their XOR rows.
 ## Test
 
 `tests/cases`, case N9. `XorDecoders.ReachThePredictedShareNearTheSmallestBudget` runs four slots above the smallest
-budget again, with XOR rows on its trace, which [the law](../planning-by-the-law.md) now proves at every offset.
+budget again, with XOR rows on its trace, which [the law](../decisions/planning-by-the-law.md) now proves at every offset.

@@ -10,7 +10,7 @@ Four runs after an upgrade from 0.3.0, the old run was listed as not collected, 
 The collectors had a list of their own, which that release had filled. The store's knew nothing of it.
 
 ## Fix
-Collectors no longer choose. They erase what an operator has read as expired from the store's list, and drop their old file. See [One list of whole runs](../whole-runs.md).
+Collectors no longer choose. They erase what an operator has read as expired from the store's list, and drop their old file. See [One list of whole runs](../decisions/whole-runs.md).
 
 ## Cost
 The reports of runs that 0.4.0 collected stay on the collectors until one more fetch finds them whole.

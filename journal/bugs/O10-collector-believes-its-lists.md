@@ -12,7 +12,7 @@ An archive took its inventory from the lists of segments, and read no row. So no
 
 ## Fix
 An archive that opens checks the log, the file's structure, every report's checksum, and that rows and lists name the same
-reports. Anything else is damage, and is salvaged: see [Saving what a damaged store still has](../salvage.md). That covers collectors,
+reports. Anything else is damage, and is salvaged: see [Saving what a damaged store still has](../decisions/salvage.md). That covers collectors,
 spools and the operator's copy. A collector that is salvaging takes no new link from a taker, so it no longer offers an empty list
 as if it had caught up.
 

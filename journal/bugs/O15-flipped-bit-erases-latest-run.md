@@ -11,7 +11,7 @@ The file had no checksum, and the earliest time for a run won.
 
 ## Fix
 The file that replaced it holds only the ids of expired runs: no time, no order, and no run that is to be kept. A damaged id is a random
-64-bit number, and names no run. So it needs no checksum. A file that cannot be read is passed over. See [One list of whole runs](../whole-runs.md).
+64-bit number, and names no run. So it needs no checksum. A file that cannot be read is passed over. See [One list of whole runs](../decisions/whole-runs.md).
 
 ## Cost
 None.

@@ -10,7 +10,7 @@ With segments of 20 ms, `run` refused for 5,651 plans that nobody had collected,
 A fetch left no note at all if the store had gained a plan since the copy, which a run of short segments always has.
 
 ## Fix
-It then notes how many it has. That note lets no data go: see [One list of whole runs](../whole-runs.md).
+It then notes how many it has. That note lets no data go: see [One list of whole runs](../decisions/whole-runs.md).
 
 ## Cost
 None.

@@ -11,7 +11,7 @@ The store counted A from its first fetch, and the collectors from the one that m
 
 ## Fix
 There is one list, in the store, and a run enters it when it is whole. A then takes B's place among the last four, in the listing and on
-the collectors alike. Giving A the place of its first fetch would have erased it at the moment of its first whole copy. See [One list of whole runs](../whole-runs.md).
+the collectors alike. Giving A the place of its first fetch would have erased it at the moment of its first whole copy. See [One list of whole runs](../decisions/whole-runs.md).
 
 ## Cost
 None beyond that of [S6](S6-collected-while-on-air.md).

@@ -14,7 +14,7 @@ It is the cost of [B228](B228-members-on-a-frozen-machine.md): two members at a 
 
 ## Fix
 
-We built a tower that gives such a reading to any asker at another address: [the patch](../confirmed-deadlines-any-asker.patch). It trades a true `incomplete` for a false `kept`, and was not kept.
+We built a tower that gives such a reading to any asker at another address: [the patch](../patches/confirmed-deadlines-any-asker.patch). It trades a true `incomplete` for a false `kept`, and was not kept.
 Each trial ran once.
 
 | Trial | Without the patch | With it |

@@ -24,7 +24,7 @@ Where the call is forbidden, each member carries the traffic of etcd's peers ove
 | With the towers' requests on the members' own sockets, as since [KA32](KA32-tower-deletes-plans.md) | 5 of 5 |
 | With a first version of the proxies too | 0 of 5 |
 
-Planning further ahead than `plan_ahead`, and committing to the ledgers alone, were [weighed and found unsound](../plans-without-etcd.md).
+Planning further ahead than `plan_ahead`, and committing to the ledgers alone, were [weighed and found unsound](../decisions/plans-without-etcd.md).
 
 ## Cost
 

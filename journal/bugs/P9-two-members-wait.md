@@ -56,7 +56,7 @@ A third look at these two built neither. It found by reasoning, not by trial:
 - Resuming the same voter is safe only if etcd has written each vote and entry to its files before it answers. We run it with `--unsafe-no-fsync`,
   for which etcd promises nothing of the kind. A voter that forgot one could help to commit a second plan.
 
-[Committing the plans' digests with the run](../plans-without-etcd.md) would leave no second plan to fear. But the two histories also hold for the key that stops a run, so that was not built either.
+[Committing the plans' digests with the run](../decisions/plans-without-etcd.md) would leave no second plan to fear. But the two histories also hold for the key that stops a run, so that was not built either.
 
 Today's wait costs air time and never a plan. Any of these cures could cost a plan if it had a flaw, and there was no time to put one through the storm tests.
 
@@ -65,7 +65,7 @@ anywhere, even on an empty directory, ends the wait.
 
 ### An attempt
 
-[This patch](../two-member-rebuild.patch) lets two members rebuild from their own ledgers once the third has been silent for 1 s. So it trusts R's disk.
+[This patch](../patches/two-member-rebuild.patch) lets two members rebuild from their own ledgers once the third has been silent for 1 s. So it trusts R's disk.
 Case P9 then had 3 segments off air. But the test named below failed: the two committed a rival, and it replaced the confirmed plan when D returned.
 That is the proof's second history, so the patch was not kept.
 

@@ -16,7 +16,7 @@ The host's disk was believed about when it died unless somebody contradicted it,
 
 A gap is `down` only if a collector was storing reports while the block was on its way, and again when its
 batch was due. A host that had run would have reached that collector, or been cut off. Otherwise the gap is
-`in_doubt`: a dead host and this one leave the same evidence. See [the rules](../doubt.md).
+`in_doubt`: a dead host and this one leave the same evidence. See [the rules](../decisions/doubt.md).
 
 ## Cost
 

@@ -10,7 +10,7 @@ After four runs from an operator whose clock was an hour ahead, the next was era
 Both lists of collected runs were in the order of the operators' wall clocks.
 
 ## Fix
-An entry of the store's list is numbered above every earlier one, in a transaction that fails if another came first. The collectors hear only ids. See [One list of whole runs](../whole-runs.md).
+An entry of the store's list is numbered above every earlier one, in a transaction that fails if another came first. The collectors hear only ids. See [One list of whole runs](../decisions/whole-runs.md).
 
 ## Cost
 One small record for each whole run stays in the store for good.

@@ -12,7 +12,7 @@ Salvage opened the file with the checks that had just refused it, and then asked
 
 ## Fix
 Salvage no longer uses SQLite. It searches the bytes of the file and of its log for records, and lets each report's checksum
-say which are real. [Saving what a damaged store still has](../salvage.md) has the options.
+say which are real. [Saving what a damaged store still has](../decisions/salvage.md) has the options.
 
 The same kind of loss hid in the log: SQLite takes a damaged frame for the log's end, and says nothing. After a kill, most of a spool
 is in its log. An archive now checks the log before SQLite sees it.

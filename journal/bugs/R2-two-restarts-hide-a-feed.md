@@ -16,7 +16,7 @@ A process that never learnt the run left no trace, so the third chained itself t
 
 A process that has a collector, and for 1 s no way to a tower, reports a mark that names its predecessor. The
 gap then stays unreported, unless that same process ends it. A record of life on the host's own disk was
-rejected, since a hanging disk defeats it. See [the rules](../doubt.md).
+rejected, since a hanging disk defeats it. See [the rules](../decisions/doubt.md).
 
 ## Cost
 

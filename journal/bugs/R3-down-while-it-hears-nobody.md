@@ -15,7 +15,7 @@ A gap lasted until the new process first heard a node, and unlike a cut it neede
 ## Fix
 
 A gap ends 1 s after the process starts. After that the host has to claim a cut, and both need a live
-collector. Without one the misses are `in_doubt`. See [the rules](../doubt.md).
+collector. Without one the misses are `in_doubt`. See [the rules](../decisions/doubt.md).
 
 ## Cost
 

@@ -22,7 +22,7 @@ both ways, at a join and every 2 s after it. Where both sides have a value, etcd
 Order matters. Deletions are shared first, and each offer is conditional on no deletion having come since, or a run that
 is being deleted could be half put back. A run's own key goes last, so that no tower meets a run without its plans. The
 key is held back if it would take the air from a run begun in this generation. [Records of
-deletion](../records-of-deletion.md) has the options.
+deletion](../decisions/records-of-deletion.md) has the options.
 
 One case is left. If all three restart while such a key is held back, the rebuild takes it, and a run still on air is
 replaced. That takes empty disks, a clock that went back, and a rebuild, and loses no record.

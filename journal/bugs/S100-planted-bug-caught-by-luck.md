@@ -19,7 +19,7 @@ however fast the machine is. All 15 blocks of its three hosts were overdue. The 
 
 ## Test
 
-`tests/promises/test_planted.py`. [Margins of the fault tests](../test-margins.md) has the others.
+`tests/promises/test_planted.py`. [Margins of the fault tests](../measurements/test-margins.md) has the others.
 
 ## Still open, with no case
 

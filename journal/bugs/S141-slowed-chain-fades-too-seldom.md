@@ -14,7 +14,7 @@ and a strong line of sight mostly just grazes that curve.
 
 ## Fix
 
-Rare fades begin as often as the BLER truly passes 10%, and keep their length. The curve's own variance lowers the Rician factor. [sinr.md](../sinr.md) has the figures.
+Rare fades begin as often as the BLER truly passes 10%, and keep their length. The curve's own variance lowers the Rician factor. [sinr.md](../decisions/sinr.md) has the figures.
 
 ## Cost
 

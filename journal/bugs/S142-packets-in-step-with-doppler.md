@@ -16,7 +16,7 @@ A chain has forgotten by then. Without a line of sight the correlation is square
 ## Fix
 
 The planner slows each layer's chain until it matches the true correlation at that layer's packets, and adds what it then fails oftener. Phones keep their chain.
-[doppler-echoes.md](../doppler-echoes.md) has the measurements, and the designs that lost.
+[doppler-echoes.md](../decisions/doppler-echoes.md) has the measurements, and the designs that lost.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 # S223: The cut of a zone that holds all three collectors is blamed on the feed
 
 Status: fixed
-Found by: reading, while the rule for [zones](../zones.md) was built.
+Found by: reading, while the rule for [zones](../decisions/zones.md) was built.
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # S226: Under `node --once`, a host that hangs for good is `gone`
 
 Status: fixed
-Found by: reading, while the rule for [lost hosts](../lost-hosts.md) was built.
+Found by: reading, while the rule for [lost hosts](../decisions/lost-hosts.md) was built.
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # S227: A host that is replaced before any proof stays unreported
 
 Status: open
-Found by: reading, while the rule for [lost hosts](../lost-hosts.md) was built.
+Found by: reading, while the rule for [lost hosts](../decisions/lost-hosts.md) was built.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ So this is a choice of promise, and the manual makes the schedule's: a gap that 
 
 ## What was tried
 
-[The patch](../doubt-a-quick-replacement.patch) adds that condition. The case then passes. The schedule fails, with 540 outcomes in doubt that the promise says are unreported. Each ran once.
+[The patch](../patches/doubt-a-quick-replacement.patch) adds that condition. The case then passes. The schedule fails, with 540 outcomes in doubt that the promise says are unreported. Each ran once.
 In a long run those would pass for a few misses, so a run with lost reports would be `kept`, and nobody would be told to fetch the old disk. It was not kept.
 
 ## Test

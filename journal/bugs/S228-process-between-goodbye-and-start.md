@@ -1,7 +1,7 @@
 # S228: A process that leaves no record can hide between a goodbye and a start
 
 Status: fixed
-Found by: reading, while the rule for [lost hosts](../lost-hosts.md) was built.
+Found by: reading, while the rule for [lost hosts](../decisions/lost-hosts.md) was built.
 
 ## How it showed
 

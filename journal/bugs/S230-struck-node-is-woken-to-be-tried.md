@@ -14,7 +14,7 @@ A run paused a member, and its operator died. A second run woke that member, and
 ## Fix
 
 It wakes no member unless two would then run. A node that must be woken can still fail afterwards, so each early lifting goes on the
-run's record: see [S450](S450-lifted-fault-is-kept.md) and [Lifted faults](../lifted-faults.md).
+run's record: see [S450](S450-lifted-fault-is-kept.md) and [Lifted faults](../decisions/lifted-faults.md).
 
 ## Test
 

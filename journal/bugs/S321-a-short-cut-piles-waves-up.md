@@ -15,8 +15,8 @@ At nice 19 the nodes alone can also starve a cohort for its margin.
 
 ## What is mended
 
-Receivers in waves [yield between cohorts, and count one wave in their priority](../late-waves.md). Eight runs in eight then missed nothing.
-[Lanes](../lanes.md) keep piled waves apart, and a receiver that ran out of time keeps its priority. After a pause, five runs in five had missed 198 to 699 outcomes, and now none did.
+Receivers in waves [yield between cohorts, and count one wave in their priority](../decisions/late-waves.md). Eight runs in eight then missed nothing.
+[Lanes](../decisions/lanes.md) keep piled waves apart, and a receiver that ran out of time keeps its priority. After a pause, five runs in five had missed 198 to 699 outcomes, and now none did.
 
 ## What remains
 

@@ -14,7 +14,7 @@ The certificate drew the drift plainly, so its bound lay a tenth or more above i
 
 ## Fix
 
-The paths [lean towards a low drift](../leaning-drift.md). The sample stops at a margin of 4%, and the search allows for that margin.
+The paths [lean towards a low drift](../decisions/leaning-drift.md). The sample stops at a margin of 4%, and the search allows for that margin.
 The walk then needs 386, 386 and 387 slots, and keeps its upper layers. The order of the slots is still chosen by samples, and may move a budget by 2%.
 
 ## Test

@@ -1,7 +1,7 @@
 # S360: A host that a silent relay with no phones feeds is `gone`
 
 Status: fixed
-Found by: reading, by a model that had not written the rule for [lost hosts](../lost-hosts.md).
+Found by: reading, by a model that had not written the rule for [lost hosts](../decisions/lost-hosts.md).
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # S361: Segments that were played between a goodbye and a start are `gone`
 
 Status: fixed
-Found by: reading, by a model that had not written the rule for [lost hosts](../lost-hosts.md).
+Found by: reading, by a model that had not written the rule for [lost hosts](../decisions/lost-hosts.md).
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # S410: Spare slots do not lower a tiny group's risk
 
 Status: fixed
-Found by: advising on a small crowd, while [planned events](../streams.md) were built. The planner did the same before them.
+Found by: advising on a small crowd, while [planned events](../decisions/streams.md) were built. The planner did the same before them.
 
 ## How it showed
 

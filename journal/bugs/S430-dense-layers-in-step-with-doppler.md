@@ -14,7 +14,7 @@ Windows of air time repeat at a rate of their own, however many packets they hol
 
 ## Fix
 
-That of S142, which goes by each packet's true time: see [doppler-echoes.md](../doppler-echoes.md).
+That of S142, which goes by each packet's true time: see [doppler-echoes.md](../decisions/doppler-echoes.md).
 
 ## Cost
 

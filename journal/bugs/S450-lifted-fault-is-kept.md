@@ -13,7 +13,7 @@ Only the supervisors knew that the faults had ended early.
 
 ## Fix
 
-A supervisor first has two collectors store that, and the verdict is then `incomplete` at best. See [Lifted faults](../lifted-faults.md).
+A supervisor first has two collectors store that, and the verdict is then `incomplete` at best. See [Lifted faults](../decisions/lifted-faults.md).
 
 ## Test
 

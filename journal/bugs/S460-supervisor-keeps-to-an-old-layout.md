@@ -1,7 +1,7 @@
 # S460: A host that hangs is `gone`, if its `cluster.toml` has the collectors' old addresses
 
 Status: fixed
-Found by: reading, by a model that had not written the [registry](../registry.md), and then on the real programs.
+Found by: reading, by a model that had not written the [registry](../decisions/registry.md), and then on the real programs.
 
 ## How it showed
 

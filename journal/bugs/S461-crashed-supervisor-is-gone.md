@@ -1,7 +1,7 @@
 # S461: A host whose supervisor crashes is `gone`
 
 Status: fixed
-Found by: reading, by a model that had not written the rule for [lost hosts](../lost-hosts.md), and then with a signal. No real crash is known.
+Found by: reading, by a model that had not written the rule for [lost hosts](../decisions/lost-hosts.md), and then with a signal. No real crash is known.
 
 ## How it showed
 

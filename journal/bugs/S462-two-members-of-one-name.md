@@ -11,7 +11,7 @@ Two towers, hosts and collectors of one name spoilt no outcome in that trial.
 
 ## Cause
 
-A node's own word always counts in the [registry](../registry.md), and a member that joins removes whoever had its name.
+A node's own word always counts in the [registry](../decisions/registry.md), and a member that joins removes whoever had its name.
 
 ## Fix
 

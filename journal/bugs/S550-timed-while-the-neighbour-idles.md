@@ -1,7 +1,7 @@
 # S550: A rented machine that is timed while its neighbour idles is dealt too many phones
 
 Status: fixed
-Found by: the trial on 36 unequal machines in [trials-0.6.md](../trials-0.6.md).
+Found by: the trial on 36 unequal machines in [trials-0.6.md](../measurements/trials-0.6.md).
 
 ## How it showed
 
@@ -16,7 +16,7 @@ timings of 100 ms fall into the same one. The three hosts had read 21.5 to 26.9 
 ## Fix
 
 Each host names its processor and kernel. No machine counts as faster than the slowest tenth of those like it.
-[dealing.md](../dealing.md#luck-in-a-timing) has the other options.
+[dealing.md](../decisions/dealing.md#luck-in-a-timing) has the other options.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 # S551: `run` refuses its own default number of receivers
 
 Status: fixed
-Found by: the trial on 36 unequal machines in [trials-0.6.md](../trials-0.6.md).
+Found by: the trial on 36 unequal machines in [trials-0.6.md](../measurements/trials-0.6.md).
 
 ## How it showed
 

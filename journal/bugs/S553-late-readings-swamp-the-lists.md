@@ -1,7 +1,7 @@
 # S553: Late clock readings swamp the lists of reports
 
 Status: fixed
-Found by: the trial on 1,000 machines in [trials-0.6.md](../trials-0.6.md).
+Found by: the trial on 1,000 machines in [trials-0.6.md](../measurements/trials-0.6.md).
 
 ## How it showed
 

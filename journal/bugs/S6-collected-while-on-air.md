@@ -12,7 +12,7 @@ The note meant "all that two collectors held at some moment", and lapsed only if
 
 ## Fix
 A run expires only once a directory has had it whole. One that hosts still owe is collected only if it has left the air and all three
-collectors have answered, and even then its reports stay. See [One list of whole runs](../whole-runs.md).
+collectors have answered, and even then its reports stay. See [One list of whole runs](../decisions/whole-runs.md).
 
 ## Cost
 Runs that never become whole stay on the cluster until they are written off, or, in the store, until room is needed. The store has new keys.

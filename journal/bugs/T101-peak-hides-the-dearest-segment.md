@@ -13,7 +13,7 @@ Sizing timed only the largest segments. There the weak group gives up after the 
 
 ## Fix
 
-Sizing [plays sample phones](../dearest-segments.md) to find the dearest segment.
+Sizing [plays sample phones](../decisions/dearest-segments.md) to find the dearest segment.
 
 ## Cost
 

@@ -13,7 +13,7 @@ The kinds of weather by which sizing chose segments knew no moves.
 
 ## Fix
 
-Sizing [plays sample phones](../dearest-segments.md) to find the dearest segment.
+Sizing [plays sample phones](../decisions/dearest-segments.md) to find the dearest segment.
 
 ## Cost
 

@@ -13,7 +13,7 @@ Sizing weighed an event by its mean loss, which leaves out the modes. So it pass
 
 ## Fix
 
-Sizing [plays sample phones](../dearest-segments.md) to find the dearest segment.
+Sizing [plays sample phones](../decisions/dearest-segments.md) to find the dearest segment.
 
 ## Cost
 

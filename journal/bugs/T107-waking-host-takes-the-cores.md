@@ -13,7 +13,7 @@ All overdue waves played at once. A trace of the scheduler showed dozens of rece
 
 ## Fix
 
-The waves of a host share [lanes](../lanes.md), in each of which one receiver plays at a time. So a host keeps to its share of the cores.
+The waves of a host share [lanes](../decisions/lanes.md), in each of which one receiver plays at a time. So a host keeps to its share of the cores.
 
 ## Cost
 

@@ -13,7 +13,7 @@ The backlog opens several blocks at once, with all their waves overdue. In a tra
 
 ## Fix
 
-The waves of a host share [lanes](../lanes.md), in each of which one receiver plays at a time. The earliest segment goes first.
+The waves of a host share [lanes](../decisions/lanes.md), in each of which one receiver plays at a time. The earliest segment goes first.
 
 ## Cost
 

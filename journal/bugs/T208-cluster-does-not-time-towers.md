@@ -13,7 +13,7 @@ Only hosts were timed, and only a local run had the rules for towers.
 
 ## Fix
 
-Each tower times its planning and encoding, unless it has the operator's cores. [One admission](../admission.md) judges its machine.
+Each tower times its planning and encoding, unless it has the operator's cores. [One admission](../decisions/admission.md) judges its machine.
 
 ## Cost
 

@@ -13,7 +13,7 @@ The dealer had its own rule for room. It lacked the receivers' waking, the hosts
 
 ## Fix
 
-Hosts time real receivers, and [one admission](../admission.md) judges every machine. If fewer receivers than the default carry clearly more, `run` takes those.
+Hosts time real receivers, and [one admission](../decisions/admission.md) judges every machine. If fewer receivers than the default carry clearly more, `run` takes those.
 The first layout is now refused. On four cores the second takes 140 phones, and misses nothing.
 
 ## Cost

@@ -13,7 +13,7 @@ A machine's id held its name, to tell clones apart.
 
 ## Fix
 
-Hosts that differ only in that name spin at once, and [those that contend](../admission.md#which-nodes-share-a-machine) are one machine.
+Hosts that differ only in that name spin at once, and [those that contend](../decisions/admission.md#which-nodes-share-a-machine) are one machine.
 
 ## Cost
 

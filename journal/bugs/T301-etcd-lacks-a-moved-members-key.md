@@ -16,7 +16,7 @@ An etcd trusts a moved member by that member's key, and takes its keys once. A m
 Each member passes on the certificates of its peers, and the hearer checks them against the cluster's authority. A generation's founders
 have heard all, and a joiner has heard one that votes, so every etcd starts with both keys.
 
-Two designs lost. Keys on disk do nothing for an empty disk. [Starting etcd over](../restart-etcd-for-a-key.patch) when the key turns up
+Two designs lost. Keys on disk do nothing for an empty disk. [Starting etcd over](../patches/restart-etcd-for-a-key.patch) when the key turns up
 passed the first script, but leaves a time in which the store cannot spare a member.
 
 ## Cost

@@ -14,7 +14,7 @@ The towers did not hear the store, so `stop` failed. The run played on, its kill
 ## Fix
 
 `stop` claims them only once the towers within reach have followed. A fault that a claim lifts on air is recorded as lifted. An order that
-is ignored leaves no record, so it counts as not tried: see [supervisors' records](../fault-records.md).
+is ignored leaves no record, so it counts as not tried: see [supervisors' records](../decisions/fault-records.md).
 
 ## Cost
 

@@ -13,7 +13,7 @@ An order counted once it was written to a link that seemed open.
 
 ## Fix
 
-Only [supervisors' records](../fault-records.md) are logged.
+Only [supervisors' records](../decisions/fault-records.md) are logged.
 
 ## Cost
 

@@ -13,7 +13,7 @@ The trial guessed from the run that a host was in whether it had a feed. It also
 
 ## Fix
 
-The trial takes the host's own word: see [one check of readiness](../one-readiness.md).
+The trial takes the host's own word: see [one check of readiness](../decisions/one-readiness.md).
 
 ## Cost
 

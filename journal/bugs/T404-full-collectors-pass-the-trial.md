@@ -13,7 +13,7 @@ With all collectors full, `status` exited 4. A new run still took the air, and b
 
 ## Fix
 
-No node with a trouble is ready for any run: see [one check of readiness](../one-readiness.md). A collector whose commit failed tries a
+No node with a trouble is ready for any run: see [one check of readiness](../decisions/one-readiness.md). A collector whose commit failed tries a
 write of that size twice a second. Otherwise its trouble would last until a report came, and no run could start to bring one.
 
 ## Cost

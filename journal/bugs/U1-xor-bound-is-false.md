@@ -25,7 +25,7 @@ failures takes that eight, for constant and for varying sizes.
 The honest margin is 6% of the limit at 2,000 batches, so the search had to learn of it. At first it kept
 correcting by 0.4%, lost every certificate, and sent all of Kestrel Arena dense. It now corrects by 6%, and
 drops a rule that costs too much bitrate before it tries to certify it. See
-[proofs for a few samples](../planner-proofs.md) for the options.
+[proofs for a few samples](../decisions/planner-proofs.md) for the options.
 
 ## Cost
 
@@ -36,4 +36,4 @@ group that next to never fails has a printed bound of about 99.8% with XOR rows,
 ## Test
 
 `tests/cases`, case U1. `Audit/WithXorRows` and `Certifier.NeverPassesXorRowsThatFailTooOften`.
-No decoder has been sampled since [the law](../planning-by-the-law.md).
+No decoder has been sampled since [the law](../decisions/planning-by-the-law.md).

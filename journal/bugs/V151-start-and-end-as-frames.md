@@ -25,5 +25,5 @@ Times in a unit of their own still need `ticks` in the heading.
 
 ## A design that lost
 
-[This patch](../pts-beside-sizes.patch) also took `start,end` in three usual time scales of MP4. They can pass for one another: 30 frames at 25 a second would be a segment of 1 s.
+[This patch](../patches/pts-beside-sizes.patch) also took `start,end` in three usual time scales of MP4. They can pass for one another: 30 frames at 25 a second would be a segment of 1 s.
 Without it, such a table needs `ticks` in its heading. Inclusive milliseconds, as `0,499`, still pass for frames, as in 0.6.0.

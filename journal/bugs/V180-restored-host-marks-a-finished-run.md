@@ -27,7 +27,7 @@ If a copy is started on another machine, finds no feed, and the original then re
 
 A snapshot of the whole file system does not show as a copy. A `kept` run again became `incomplete`, and lost its 10 rows `down`.
 
-[An attempt](../rolled-back-by-a-collectors-word.patch) took the disk for a copy if a collector had later batches of a process that the disk did not know.
+[An attempt](../patches/rolled-back-by-a-collectors-word.patch) took the disk for a copy if a collector had later batches of a process that the disk did not know.
 Case V180 passed with it, and a tester found nothing in 30 minutes. But cases R2 and P1 then showed a false `kept`: two plain restarts turned a failed feed into `down`.
 Why it took those disks for copies was not traced. It was undone, since the old bug is the lesser.
 

@@ -6,5 +6,5 @@ Found by: a model's check of the planner's figures. It is left over from [S142](
 - Shows: with fixed sparse packets, `simulate` misses 0.06% where true fading misses 1.1%. `predicted` and the bitrates agree with the phones.
 - Cause: a phone follows its seat's chain.
 - Fix (not built): draw each phone's fading from a true field. No recursion could then give `predicted`, and stored runs would need the chain for `explain`.
-  A slower chain for all phones [was tried](../sinr.md), and still fell short.
+  A slower chain for all phones [was tried](../decisions/sinr.md), and still fell short.
 - Test: case V231.

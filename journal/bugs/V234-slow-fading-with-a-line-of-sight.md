@@ -1,7 +1,7 @@
 # V234: Slow fading with a line of sight needs too many slots
 
 Status: open
-Found by: the comparison with true fading in [sinr.md](../sinr.md).
+Found by: the comparison with true fading in [sinr.md](../decisions/sinr.md).
 
 - Shows: 9 of 20 packets are refused at 0.5 Hz with k = 10, where true fading fails under half as often as allowed. At worst a layer gets 15 times its need.
 - Cause: the chain's fades are exponential, and true ones are more even.

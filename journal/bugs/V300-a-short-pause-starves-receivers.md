@@ -29,9 +29,9 @@ Those with a star missed far from the pauses too, so they overstate the harm. A 
 | Option | Missed | Why it is not built |
 |---|---|---|
 | 1033be44 | 1.0; 25\*; 2.7; 13; 46\* | |
-| [Two more spares every 0.4 s](../handshakes-fewer-spares.patch), not six at once | 1.7; 9.5; 27\*; 5.7; 1.5 | It is no cure, and slows a search that is needed. |
-| [X25519 first](../handshakes-x25519.patch) | 13; 3.4\*; 0; 0; 0 | It is no full cure: the run that was timed missed 3% too. It helps only by overruling a machine that prefers a stronger exchange. |
-| [Handshakes on an idle thread](../handshakes-idle-thread.patch) | 0; 0; 15\*; 0.01; 0; 8.1\* | Receivers can then hold up the link to a tower. Its one run of the case had 160 outcomes `feed` and 160 `off_air`, beside 1,307 `missed`. |
+| [Two more spares every 0.4 s](../patches/handshakes-fewer-spares.patch), not six at once | 1.7; 9.5; 27\*; 5.7; 1.5 | It is no cure, and slows a search that is needed. |
+| [X25519 first](../patches/handshakes-x25519.patch) | 13; 3.4\*; 0; 0; 0 | It is no full cure: the run that was timed missed 3% too. It helps only by overruling a machine that prefers a stronger exchange. |
+| [Handshakes on an idle thread](../patches/handshakes-idle-thread.patch) | 0; 0; 15\*; 0.01; 0; 8.1\* | Receivers can then hold up the link to a tower. Its one run of the case had 160 outcomes `feed` and 160 `off_air`, beside 1,307 `missed`. |
 
 None went through the fault schedules. Next we would try the idle thread for spare relays alone, so that links to towers and regular relays keep their priority.
 

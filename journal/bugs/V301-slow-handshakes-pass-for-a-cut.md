@@ -19,7 +19,7 @@ Two rules of `ContactLog::extend` each make a cut of slow handshakes, as tests w
 
 ## Fix
 
-Two attempts failed. [The patch](../absence-first-handshakes.patch) has the second, and the unit tests of both.
+Two attempts failed. [The patch](../patches/absence-first-handshakes.patch) has the second, and the unit tests of both.
 
 | Attempt | The case | What it breaks |
 |---|---|---|
@@ -29,7 +29,7 @@ Two attempts failed. [The patch](../absence-first-handshakes.patch) has the seco
 The older tests of the evidence pass with either. Neither went through the sweep or the schedules.
 
 The log gets the same input from a slow peer as from a cut just after the connection. So a fix needs new evidence, such as quick dials beside a handshake that waits:
-a busy peer's kernel takes them, and a cut does not. That is untried. It changes the dialling of every link, where [an earlier change](../dialling.md) broke three schedules.
+a busy peer's kernel takes them, and a cut does not. That is untried. It changes the dialling of every link, where [an earlier change](../decisions/dialling.md) broke three schedules.
 
 ## Cost
 

@@ -14,7 +14,7 @@ etcd serves that port itself. It keeps no room for callers with keys, and seems 
 
 ## Why it is open
 
-[One attempt](../v310-end-mute-connections.patch) has the member, which visits etcd's sockets every 2 s, end those on which no byte has passed for a second. The case then passed three times of three.
+[One attempt](../patches/v310-end-mute-connections.patch) has the member, which visits etcd's sockets every 2 s, end those on which no byte has passed for a second. The case then passed three times of three.
 But with one byte sent on each connection, `report --list` exited 4 as before, two times of two. It also needs `pidfd_getfd`, which a container may forbid, and sets no limit of a quarter. So it was left out.
 
 By reading, sending the operator through the members' relay would not do either. The relay dials the same port when it first needs a connection, and would wait in the same queue.

@@ -1,7 +1,7 @@
 # V340: A cut that heals link by link can still leave sure misses
 
 Status: fixed
-Found by: a model's [trial of 144 hosts](../many-hosts-0.7.md), at dee2ac8b. It is left over from [KA8](KA8-cut-heals-link-by-link.md).
+Found by: a model's [trial of 144 hosts](../measurements/many-hosts-0.7.md), at dee2ac8b. It is left over from [KA8](KA8-cut-heals-link-by-link.md).
 
 ## How it showed
 

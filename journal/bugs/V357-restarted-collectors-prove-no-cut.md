@@ -14,7 +14,7 @@ A tower's record names only the collectors that answered it for as long as the w
 
 ## Fix
 
-A cut needs a collector only for the slots that the host lacked. With [this patch](../collectors-by-slot.patch), a tower's record says from which slot on each one answered,
+A cut needs a collector only for the slots that the host lacked. With [this patch](../patches/collectors-by-slot.patch), a tower's record says from which slot on each one answered,
 and a host's cut is proven if it lacked no earlier slot. Case V357 and its control then passed, once each, and so did P7 and J206.
 
 It is not applied. It makes more phones absent, so a mistake in it could give a false `kept`, and neither the other absence cases nor the unit tests were run on it.

@@ -28,7 +28,7 @@ We generated 2,420 aligned tables with an empty cell and a cell with a blank, an
 | Both of those last two, and [only with padding](V475-plain-log-is-refused.md) | 0 | 34 |
 | The same [in most rows](V477-one-odd-row.md), or [phrase by phrase](V476-two-headings-with-a-blank.md) | 0 | 48 |
 
-We chose the last, which alone covers V404, V476 and V477: a refusal has a cure, and a wrong plan goes unseen. The second is in [a patch](../tables-one-flush-cell.patch). The generator made no centred columns.
+We chose the last, which alone covers V404, V476 and V477: a refusal has a cure, and a wrong plan goes unseen. The second is in [a patch](../patches/tables-one-flush-cell.patch). The generator made no centred columns.
 
 ## Cost
 

@@ -14,7 +14,7 @@ and with one last picture that the decoder made up.
 
 ## Fix
 
-Not made. [An attempt](../V407-every-container.patch) tries every container. It passes the case, and imports no spoiled picture from the tester's four cuts.
+Not made. [An attempt](../patches/V407-every-container.patch) tries every container. It passes the case, and imports no spoiled picture from the tester's four cuts.
 It was held back for two reasons, both from reading:
 
 - Every MP4 of H.264 or HEVC could then be refused by it, and it was not tried on cameras' files, whose frames may end in other units such as Dolby Vision's.

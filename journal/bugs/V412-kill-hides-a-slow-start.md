@@ -16,7 +16,7 @@ A process leaves its first trace only once its loop runs. `FailedStarts` drops t
 
 None. The supervisor cannot count that time, since it cannot tell a start that is stuck from one that is paused or cut off.
 
-In [an attempt](../word-of-a-stuck-start.patch), a thread leaves the word of a failed start while the loop has yet to run. Each of these was tried once:
+In [an attempt](../patches/word-of-a-stuck-start.patch), a thread leaves the word of a failed start while the loop has yet to run. Each of these was tried once:
 
 | Fault | Result |
 |---|---|

@@ -5,7 +5,7 @@ Found by: a model's test of 11b067f0, on cores of which another process took 30%
 
 ## How it showed
 
-Case [H11](H11-missed-while-towers-dead.md) said that its bug showed: 2,360 outcomes were `missed`, and 1,565 were allowed. It had [passed narrowly](../final-check/original-scripts.md) before.
+Case [H11](H11-missed-while-towers-dead.md) said that its bug showed: 2,360 outcomes were `missed`, and 1,565 were allowed. It had [passed narrowly](../checks/final-check/original-scripts.md) before.
 
 ## Cause
 

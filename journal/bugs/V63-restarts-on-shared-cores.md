@@ -17,7 +17,7 @@ By reading, a starting node outranks the receivers on its core, as in [S321](S32
 |---|---|
 | da52f6c8 | 6.6; 6.7; 3.1 |
 | Kept: the machine gets fewer phones, by the share of its cores that a local run sets aside | 0; 0.8; 1.5 |
-| That, and [a restarted node keeps to those cores](../pinned-restarts.patch) | 0; 0.2; 0.5; 0; 0 |
+| That, and [a restarted node keeps to those cores](../patches/pinned-restarts.patch) | 0; 0.2; 0.5; 0; 0 |
 
 Neither cures it. By reading, the peers that link up with the new process still run anywhere. The patch also leaves a restarted tower a third of its machine for good, so it lost.
 To hold every node to its side would override the cores that a cluster's owner gave it. Give the back end cores of its own.

@@ -13,7 +13,7 @@ The server accepted every connection, and queued it without limit. The ports for
 
 ## Fix
 
-`PageServer` holds 64 connections, and a new one pushes out the oldest. See [page-server.md](../page-server.md).
+`PageServer` holds 64 connections, and a new one pushes out the oldest. See [page-server.md](../decisions/page-server.md).
 
 A port for links holds unnamed callers up to a quarter of the limit on files. There a newcomer pushes out only one that has had
 half a second, since a thousand hosts may rightly dial at once. etcd's two ports are etcd's own, and have no such limit.

@@ -285,11 +285,11 @@ class RunCommand : public Command {
   std::optional<std::uint32_t> min_hosts_;
   // Runs a load that sizing refuses, which gains up to the slack that sizing keeps. It is off,
   // because an overload is charged to the cell. Turn it on to find a machine's limit. See
-  // journal/run-sizing.md and journal/falling-behind.md.
+  // journal/decisions/run-sizing.md and journal/decisions/falling-behind.md.
   bool force_ = false;
   // Gives a verdict on a machine that is too small. It is off, because that verdict is of fewer
-  // phones than were asked for. Turn it on for a first look. journal/run-sizing.md has a run of
-  // 12,000 such phones that missed nothing.
+  // phones than were asked for. Turn it on for a first look. journal/decisions/run-sizing.md has a
+  // run of 12,000 such phones that missed nothing.
   bool fit_ = false;
   double wait_seconds_ = 90;
   bool json_ = false;

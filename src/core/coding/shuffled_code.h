@@ -5,8 +5,8 @@
 //   the other rows     [ . 1 . . 1 1 . . 1 . ]   each the XOR of w sources, drawn by itself
 //
 // All N packets go on air in a uniformly random order, fresh for each layer and segment. So the
-// slots that a phone loses say nothing of which packets it loses. journal/shuffled-code.md has the
-// proof of the law.
+// slots that a phone loses say nothing of which packets it loses.
+// journal/decisions/shuffled-code.md has the proof of the law.
 #pragma once
 
 #include <cstdint>

@@ -22,15 +22,15 @@ struct ScenarioRequest {
   std::optional<std::uint64_t> seed;
   std::vector<std::string> settings;  // Each is KEY=VALUE.
   // Shows what a planner that ignores bursts costs. It is off, because groups then fall short. Turn
-  // it on only to study that. It gains nothing that was measured. See journal/channel.md.
+  // it on only to study that. It gains nothing that was measured. See journal/decisions/channel.md.
   bool assume_independent = false;
   // Gives a plan where the budget is too small, with as much bitrate as it can. It is off, because
   // that plan breaks promises. Turn it on to see by how much. Its gain is a run in place of a
-  // refusal, and journal/planner-prices.md has its bitrates.
+  // refusal, and journal/decisions/planner-prices.md has its bitrates.
   bool best_effort = false;
   // The planner sees the channels as the file has them, which shows how a plan bears a wrong
   // forecast. It is off, because the plan then promises nothing for the true channels. Turn it on
-  // to test a margin. No gain was measured. See journal/scenario-files.md.
+  // to test a margin. No gain was measured. See journal/decisions/scenario-files.md.
   bool freeze = false;
   // The KEY=VALUE of one point of a sweep, applied after `settings`.
   std::vector<std::string> varied;

@@ -57,7 +57,7 @@ struct Video {
   // The share of bitrate that layered encoding costs over one stream.
   double layering_overhead = 0;
   // The encoder obeys the plan's cap, so that peaks no longer set the budget. It is off, because it
-  // costs picture. Turn it on where the encoder can be steered. See journal/cap.md.
+  // costs picture. Turn it on where the encoder can be steered. See journal/decisions/cap.md.
   bool capped = false;
   // The least share of the bytes that a cap must leave.
   double keep_bytes = 0.95;
@@ -215,12 +215,12 @@ struct Scenario {
   std::uint32_t plan_ahead = 10;
   // kGroup plans for a group's mean share, which took the example match from 1,199 slots to 1,029
   // in 0.4.0. It is off, because the worst seats may then fall short. Turn it on where only the
-  // group's share is promised. See journal/worst-phone.md.
+  // group's share is promised. See journal/decisions/worst-phone.md.
   Protect protect = Protect::kWorstPhone;
   // Plans for the run's mean, and lets rare peaks shed targets. Video with peaks then needs 1.15 to
   // 2.9 times fewer slots. It is off, because a group that is absent for much of a run may be left
   // with the peaks, and miss its promise. Turn it on where groups are present for most of the run.
-  // See journal/each-segment.md.
+  // See journal/decisions/each-segment.md.
   bool shed_peaks = false;
   // Unset until the user or the planner has chosen. The edge is always the planner's choice.
   std::optional<std::uint32_t> spread_ms;

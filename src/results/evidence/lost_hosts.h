@@ -23,7 +23,7 @@
 //    while it was short of memory is in doubt, and so is one whose supervisor's word the
 //    collectors may have lost.
 //
-// All else stays unreported. journal/lost-hosts.md has the reasons.
+// All else stays unreported. journal/decisions/lost-hosts.md has the reasons.
 #pragma once
 
 #include <cstdint>

@@ -11,7 +11,7 @@
 namespace layercast::inline results {
 namespace {
 
-// journal/intervals.md has the trials behind these.
+// journal/decisions/intervals.md has the trials behind these.
 // A batch is this many times as long as a mean fade, plus so many spreads...
 constexpr double kFadesPerBatch = 10;
 constexpr double kSpreadsPerBatch = 4;

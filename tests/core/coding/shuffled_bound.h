@@ -1,5 +1,5 @@
-// The proven bound on the shuffled code's failure, for any w and P. journal/shuffled-code.md
-// derives it, and names its terms.
+// The proven bound on the shuffled code's failure, for any w and P.
+// journal/decisions/shuffled-code.md derives it, and names its terms.
 #pragma once
 
 #include "core/coding/code.h"

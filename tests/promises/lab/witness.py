@@ -1,4 +1,7 @@
-"""Measures stalls of the whole machine, such as a hypervisor causes. journal/machine-stalls.md."""
+"""Measures stalls of the whole machine, such as a hypervisor causes.
+
+See journal/decisions/machine-stalls.md.
+"""
 
 import os
 import subprocess

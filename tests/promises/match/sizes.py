@@ -88,7 +88,7 @@ class Match:
 
 
 class ManyHosts(Match):
-    """The faults of the trial on 1,000 machines. See journal/many-hosts-0.7.md."""
+    """The faults of the trial on 1,000 machines. See journal/measurements/many-hosts-0.7.md."""
 
     def faults(self, failing_feed: bool) -> list[Fault]:
         """The cut begins after a fifth of the run, and is whole for `cut_s`."""

@@ -14,10 +14,12 @@
 namespace layercast::inline control {
 namespace {
 
-// Hundreds that wake together are not dealt evenly to the cores: see journal/run-sizing.md.
+// Hundreds that wake together are not dealt evenly to the cores: see
+// journal/decisions/run-sizing.md.
 constexpr double kUnevenWakes = 1.25;
 
-// What the processes cost beside the phones, on a busy machine: see journal/run-sizing.md.
+// What the processes cost beside the phones, on a busy machine: see
+// journal/decisions/run-sizing.md.
 constexpr double kFixedCores = 0.3;
 // Each segment takes commits, reports and their syncs. Short ones share those, so that cost levels
 // off. It is half of the most at this length.

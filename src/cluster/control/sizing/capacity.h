@@ -1,5 +1,5 @@
 // What one machine can carry. A local run and each machine of a cluster are judged by these rules.
-// They touch no clock. The figures are from journal/run-sizing.md.
+// They touch no clock. The figures are from journal/decisions/run-sizing.md.
 #pragma once
 
 #include <cstdint>
@@ -62,7 +62,7 @@ double cores_to_wake(const Scenario& scenario, double receivers, Duration block)
 double memory_for(const Scenario& scenario, std::size_t stored_plan, const Tenants& tenants);
 std::optional<Shortage> refuse_memory(double needed, std::uint64_t free);
 
-// In bytes, on one collector: see journal/batches.md.
+// In bytes, on one collector: see journal/decisions/batches.md.
 double disk_for_reports(const Scenario& scenario, std::uint32_t hosts);
 
 // Each takes about a byte a slot.

@@ -1,5 +1,6 @@
 // Finds the segments in which phones cost most, by playing some. No rule could tell: more bytes or
-// more loss make a phone dearer only until it gives a layer up. See journal/dearest-segments.md.
+// more loss make a phone dearer only until it gives a layer up. See
+// journal/decisions/dearest-segments.md.
 #pragma once
 
 #include <cstdint>

@@ -1,7 +1,7 @@
 // The scattered field's correlation J0 has an echo after each Doppler period, which dies away only
 // as a square root. The power follows that field with a line of sight, and its square without.
 // Packets that meet the echoes fade alike after a chain has forgotten, so they need a slower chain.
-// journal/doppler-echoes.md compares that chain with true fading.
+// journal/decisions/doppler-echoes.md compares that chain with true fading.
 #pragma once
 
 #include <optional>

@@ -1,5 +1,5 @@
 // From a margin to losses. A margin is a seat's mean SINR less a mode's SINR for 10% BLER, in dB.
-// docs/model.md has the formulas, and journal/sinr.md how they compare with true fading.
+// docs/model.md has the formulas, and journal/decisions/sinr.md how they compare with true fading.
 #pragma once
 
 #include <optional>

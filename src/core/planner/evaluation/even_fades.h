@@ -1,6 +1,6 @@
 // True fades are more even than a chain's, and the briefest are more frequent. So a layer with few
 // packets to spare meets one that is too long for it oftener than its chain says.
-// journal/doppler-echoes.md compares this allowance with true fading.
+// journal/decisions/doppler-echoes.md compares this allowance with true fading.
 #pragma once
 
 #include <span>

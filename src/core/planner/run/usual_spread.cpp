@@ -9,7 +9,8 @@
 namespace layercast::inline planner {
 namespace {
 
-// An allowance, and no measurement: work is counted for a server's core. See journal/margin.md.
+// An allowance, and no measurement: work is counted for a server's core. See
+// journal/decisions/margin.md.
 constexpr double kSlowerPhone = 20;
 constexpr double kStepMs = 10;
 

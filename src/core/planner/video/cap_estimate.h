@@ -3,7 +3,7 @@
 // The sizes that just fill a cap form a simplex. At each corner one layer has nearly all the slots,
 // and that gives its weight. A mix of layers mostly needs less than its corners suggest, since each
 // then gets the slots that suit it. Few packets need more, so some mixes are certified too.
-// journal/cap.md has the figures.
+// journal/decisions/cap.md has the figures.
 #pragma once
 
 #include <cstdint>
