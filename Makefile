@@ -13,8 +13,8 @@ PREFIX ?= /usr/local
 JOBS ?= $(shell nproc)
 
 BUILD := cmake --build build --parallel $(JOBS)
-CTEST = ctest --test-dir build --parallel $(JOBS) --output-on-failure --no-tests=error \
-	--output-junit $@.xml --test-output-truncation head
+# What `make test` runs. .ci/run adds its own checks to that queue.
+QUEUE ?= tests/scheduler/queue build
 
 .PHONY: all configure run build-tests test enough-cores test-faults install deb lint clean
 .NOTPARALLEL:
@@ -36,13 +36,13 @@ build-tests: configure
 	$(BUILD)
 
 test: build-tests
-	$(CTEST) --label-exclude '^faults$$'
+	$(QUEUE) test
 
 enough-cores:
 	@test $$(nproc) -ge 8 || { echo "The fault tests need 8 cores, and there are $$(nproc)."; false; }
 
 test-faults: enough-cores build-tests
-	$(CTEST) --label-regex '^faults$$'
+	tests/scheduler/queue build test-faults
 
 install: all
 	cmake --install build --prefix $(PREFIX)

@@ -1,4 +1,4 @@
-# What CI checks beyond `make test` and `make test-faults`, for CTest. It needs the builds of .ci/build.
+# The usual tests and what CI checks beyond them, for CTest. It needs the builds of .ci/build.
 cmake_policy(VERSION 3.25)
 cmake_path(GET CMAKE_CURRENT_LIST_DIR PARENT_PATH root)
 set(LAYERCAST_BUILD ${root}/build/checks)
@@ -18,6 +18,8 @@ macro(unit_tests build)
     subdirs(${programs})
   endforeach()
 endmacro()
+
+subdirs(${root}/build)
 
 check(lint 1 .ci/lint --no-tidy)
 execute_process(COMMAND ${root}/.ci/tidy --list OUTPUT_VARIABLE sources COMMAND_ERROR_IS_FATAL ANY)

@@ -62,6 +62,7 @@ def test_a_strict_client_accepts_the_certificates(layercast: Program, tmp_path: 
             assert client.getpeercert()
 
 
+@pytest.mark.needs(clock=True)
 @pytest.mark.parametrize("protocols", [[], ["layercast/99.0.0"]])
 def test_a_node_of_another_version_is_named(
     layercast: Program, tmp_path: Path, protocols: list[str]

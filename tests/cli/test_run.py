@@ -118,7 +118,7 @@ def simulated(layercast: Program, scenario: Path, *options: object) -> list[dict
 
 
 # The one rehearsal of `make test`.
-@pytest.mark.needs(cores=4)
+@pytest.mark.needs(cores=4, clock=True)
 def test_a_run_equals_the_simulation_although_a_tower_is_killed(
     layercast: Program, stand: Path, tmp_path: Path
 ) -> None:

@@ -137,7 +137,7 @@ def test_a_read_only_copy_has_what_was_still_in_the_log(layercast: Program, run:
 
 
 @pytest.mark.parametrize("size", ["16k", "64k", "400k"])
-@pytest.mark.needs(cores=4)
+@pytest.mark.needs(cores=4, clock=True)
 @pytest.mark.parametrize("command", ["simulate", "run"])
 def test_a_full_disk_is_named(layercast: Program, tmp_path: Path, command: str, size: str) -> None:
     disk = tmp_path / "disk"

@@ -18,12 +18,18 @@ function(read_allowed_cores result)
   set(${result} ${found} PARENT_SCOPE)
 endfunction()
 
-read_allowed_cores(test_cores)
+if(NOT DEFINED test_cores)
+  read_allowed_cores(test_cores)
+endif()
 list(LENGTH test_cores test_core_count)
 if(test_core_count GREATER_EQUAL 8)
-  list(POP_FRONT test_cores witness_core)
-  set(ENV{LAYERCAST_WITNESS_CORES} ${witness_core})
+  # It is the witness's. In a queue with no fault test, the tests with no clock share it instead.
+  list(POP_FRONT test_cores spare_core)
   list(LENGTH test_cores test_core_count)
+  if(NOT DEFINED ENV{LAYERCAST_SHARE_SPARE_CORE})
+    set(ENV{LAYERCAST_WITNESS_CORES} ${spare_core})
+    unset(spare_core)
+  endif()
 endif()
 
 list(TRANSFORM test_cores REPLACE ".+" [[{"id": "\0"}]] OUTPUT_VARIABLE resources)
@@ -41,12 +47,18 @@ endforeach()
 # schedule(TEST CORES [LABEL...])
 #
 # Those that hold the most core-seconds go first. A test with the label `faults` gets all its cores or
-# does not run. Any other makes do with what the machine has.
+# does not run. Any other makes do with what the machine has. A test with the label `no_clock` seldom
+# keeps its last core busy, so that one is the spare core wherever it is shared.
 function(schedule test cores)
+  string(MAKE_C_IDENTIFIER "${test}" key)
+  set(environment LAYERCAST_TEST=${key})
+  if(DEFINED spare_core AND cores GREATER 1 AND "no_clock" IN_LIST ARGN)
+    math(EXPR cores "${cores} - 1")
+    list(APPEND environment LAYERCAST_SHARED_CORE=${spare_core})
+  endif()
   if(cores GREATER test_core_count AND NOT "faults" IN_LIST ARGN)
     set(cores ${test_core_count})
   endif()
-  string(MAKE_C_IDENTIFIER "${test}" key)
   # A new fault test is seldom quick, and must not start last.
   if("faults" IN_LIST ARGN AND NOT DEFINED seconds_of_${key})
     set(seconds_of_${key} 30)
@@ -68,7 +80,7 @@ function(schedule test cores)
   endif()
   # The limit only ends a test that hangs.
   set_tests_properties("${test}" PROPERTIES RESOURCE_GROUPS ${cores},cores:1 PROCESSORS ${cores}
-    COST ${cost} LABELS "${ARGN}" TIMEOUT 1800 ENVIRONMENT LAYERCAST_TEST=${key})
+    COST ${cost} LABELS "${ARGN}" TIMEOUT 1800 ENVIRONMENT "${environment}")
 endfunction()
 
 # The planner's tests that take minutes under a sanitizer.
@@ -84,6 +96,10 @@ string(JOIN "|" unclocked Excuses Losses ClockEstimate Vote Leaps FeedSchedule F
 # The tests of the part in src/FOLDER.
 function(schedule_unit_tests folder)
   cmake_path(GET folder FILENAME part)
+  set(labels ${part})
+  if(folder MATCHES "^(core|study)/")
+    list(APPEND labels no_clock)
+  endif()
   foreach(test IN LISTS ARGN)
     # Emulated, each would take up to a quarter of an hour. CI compares the plans themselves.
     if(test MATCHES "^aarch64:.*(${longest_plans}|${long_plans})")
@@ -103,6 +119,6 @@ function(schedule_unit_tests folder)
     else()
       set(cores 1)
     endif()
-    schedule("${test}" ${cores} ${part})
+    schedule("${test}" ${cores} ${labels})
   endforeach()
 endfunction()

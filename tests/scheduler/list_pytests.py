@@ -7,6 +7,7 @@ their module stay together. A test's `needs` mark gives its cores, and says if i
 import contextlib
 import io
 import sys
+from collections.abc import Mapping
 from pathlib import Path
 
 import pytest
@@ -26,9 +27,16 @@ def _shares_a_fixture(test: pytest.Function) -> bool:
     return any(definitions[-1].scope == "module" for definitions in fixtures)
 
 
+def _has_no_clock(test: pytest.Function, needs: Mapping[str, object]) -> bool:
+    """Cases keep their cores, since some of them limit the time that a command may take."""
+    timed = needs.get("faults") or needs.get("clock") or "browser" in test.fixturenames
+    return not timed and test.nodeid.startswith(("tests/cli/", "tests/compat/"))
+
+
 class Lister:
     def __init__(self, build: Path) -> None:
         self.commands: dict[str, str] = {}
+        self._clocked: set[str] = set()
         environment = f"LAYERCAST={build / 'layercast'}", f"LAYERCAST_BUILD={build}"
         pytest_ = HERE / "in-own-folder", sys.executable, "-m", "pytest", "-q", "-rsx"
         self._start = HERE / "on-own-cores", "env", f"--chdir={ROOT}", *environment, *pytest_
@@ -42,6 +50,10 @@ class Lister:
             *(mark.args[0] for mark in item.iter_markers("bug")),
             *filter(needs.get, ("faults", "alone")),
         ]
+        if not _has_no_clock(item, needs):
+            self._clocked.add(name)
+        if name not in self._clocked:
+            labels.append("no_clock")
         self.commands[name] = (
             _command("add_test", name, *self._start, selector)
             + _command("set_tests_properties", name, "PROPERTIES", *NOT_PASSED)
