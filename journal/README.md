@@ -1,53 +1,73 @@
 # Journal
 
-Each page records one design decision: the problem, the options with their measurements, and the
-choice. Its figures are those of the code at the time; the current ones are in [the manual](../docs/figures.md). Many pages end with
-their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found it, its cause, the fix and what that cost.
-[Known issues](../docs/known-issues.md) lists those that are open.
+Each page gives a problem, the options with their measurements, and the choice. Its figures and rules are those of the code at the time;
+today's are in [the manual](../docs/figures.md) and beside the code.
+
+| Folder | Holds |
+|---|---|
+| [`decisions/`](#the-decisions-that-matter-most) | One page for each design decision |
+| [`measurements/`](#measurements) | Speed, cost and trials at scale |
+| [`checks/`](#checks) | The promises and the releases, checked from outside |
+| [`bugs/`](bugs) | One file for each bug: who found it, its cause, the fix and what that cost. See also the [known issues](../docs/known-issues.md), the [open bugs with no case](open-bugs.md) and the [fixes by release](fixes-by-release.md). |
+| [`patches/`](#patches) | The designs that lost |
+
+## The decisions that matter most
+
+They follow a packet from its plan to the verdict.
 
 | Page | Decides |
 |---|---|
-| [Baseline](measurements/baseline.md) | The version that later ones are measured against |
-| [Open bugs](open-bugs.md) | Which open bugs have no case yet |
-| [Costs since 0.6.0](measurements/costs-0.7.md) | What the fixes cost in time, slots and crowds |
+| [Prices](decisions/planner-prices.md) | Planning a whole match with one cost, one profile and one certificate |
+| [One estimator](decisions/one-estimator.md) | One certificate for runs of any sizes, and what stayed apart |
+| [The worst phone](decisions/worst-phone.md) | Which phases and offsets a bound holds for, and what its 99.9% covers |
+| [Each segment](decisions/each-segment.md) | A certificate for each segment, and `shed_peaks` |
+| [SINR](decisions/sinr.md) | How a seat's SINR, fading and drift become losses in each mode |
+| [Carrier](decisions/carrier.md) | Where the thresholds of LTE come from, how bearers are fixed, and what unicast pays for |
+| [Tables](decisions/tables.md) | Reading only what the user named, and the recipes for recording a trace |
+| [The shuffled code](decisions/shuffled-code.md) | Sparse rows whose odds depend only on a count: the prototype, the proof and its traps |
+| [Its decoder](decisions/shuffled-decoder.md) | A complete solver, what tuning gained and did not, and the roofline |
 | [Kernels](decisions/kernels.md) | How packets are multiplied and hashed on each instruction set |
+| [Cohorts](decisions/cohorts.md) | Spreading the phones' work over the segment |
+| [Sizing](decisions/run-sizing.md) | How many phones a machine can carry |
+| [The lead](decisions/lead.md) | Sending the feed ahead of the air, towers' reports, and why datagrams stay |
+| [Datagrams](decisions/datagrams.md) | Whether the stream travels by TCP, SRT or our own datagrams |
+| [Ledgers](decisions/store-ledgers.md) | Recovering the store from our own records, and not from etcd's files |
+| [Collectors](decisions/collectors.md) | One protocol for all links that carry reports |
+| [Run time](decisions/run-time.md) | How nodes agree on the time without a wall clock |
+| [Confirmed deadlines](decisions/confirmed-deadlines.md) | Why a layer counts only once somebody has confirmed the host's clock |
+| [Absence, and doubt](decisions/doubt.md) | One set of rules for absence, and when the verdict cannot tell |
+| [Checker](decisions/checker.md) | How the promises are checked from outside, and what that found |
+
+## Other decisions
+
+| Page | Decides |
+|---|---|
 | [Codes](decisions/codes.md) | Which code makes decoding cheap |
 | [Groups](decisions/code-groups.md) | Cheap rows at the smallest budget: groups or graded XOR, and how the planner picks them |
 | [XOR rows](decisions/xor-rows.md) | Decoding by short programs over strips, with every row a checkpoint |
 | [The order of XOR rows](decisions/xor-order.md) | Mixing sources with rows, rounds that take turns, and how the planner judges them |
-| [The shuffled code](decisions/shuffled-code.md) | Sparse rows whose odds depend only on a count: the prototype, the proof and its traps |
-| [Its decoder](decisions/shuffled-decoder.md) | A complete solver, what tuning gained and did not, and the roofline |
-| [Cohorts](decisions/cohorts.md) | Spreading the phones' work over the segment |
 | [Waves after a cut](decisions/late-waves.md) | What holds a cohort up, four cures that fell short, and yielding between cohorts |
 | [Lanes](decisions/lanes.md) | How late waves keep apart, with no memory that they could all write |
 | [Decoder](decisions/decoder.md) | Peeling, inactivation or elimination, and the model of their cost |
 | [Channel](decisions/channel.md) | How a phone's losses are drawn |
-| [SINR](decisions/sinr.md) | How a seat's SINR, fading and drift become losses in each mode |
 | [Doppler echoes](decisions/doppler-echoes.md) | How a plan allows for packets in step with the Doppler period |
 | [A channel that runs on](decisions/channel-over-time.md) | Finding any moment of a phone's fades without its past |
 | [Air periods](decisions/air-periods.md) | Periods that a segment does not hold whole |
 | [Modes under fading](decisions/modes-under-fading.md) | Why a mode's mean loss is not enough |
 | [Leaning drift](decisions/leaning-drift.md) | How a sample finds rare failures under drift, and when it stops |
-| [Carrier](decisions/carrier.md) | Where the thresholds of LTE come from, how bearers are fixed, and what unicast pays for |
 | [Fit](decisions/fit.md) | What a channel model should match in a trace |
 | [Real video](decisions/real-video.md) | Which layers can be imported, how video is cut, and how renditions are planned |
 | [Streams](decisions/streams.md) | Several cameras in one budget, phones that move, and events that the planner is told of |
 | [Scenario files](decisions/scenario-files.md) | How scenarios, traces and sizes are read |
-| [Confirmed deadlines](decisions/confirmed-deadlines.md) | Why a layer counts only once somebody has confirmed the host's clock |
 | [One check of readiness](decisions/one-readiness.md) | What `status`, the metric and a new run's trial go by |
 | [Fault records](decisions/fault-records.md) | How a verdict knows that a fault struck, and lasted |
 | [A slow leader](decisions/slow-leader.md) | Taking etcd's lead from a member that stalls |
-| [Checked tests](checks/checked-tests.md) | Whether changes to tests lost strength, and what was restored |
 | [Columns of times](decisions/clocks-in-tables.md) | Telling an outage from a way of writing the time |
-| [Tables](decisions/tables.md) | Reading only what the user named, and the recipes for recording a trace |
 | [Replay by time](decisions/replay-by-time.md) | One rule for missing rows, in place of a guess for each kind of clock |
 | [Planning by the law](decisions/planning-by-the-law.md) | The shuffled code at the smallest budget, its sturdy grade, and phones that share a draw |
-| [One estimator](decisions/one-estimator.md) | One certificate for runs of any sizes, and what stayed apart |
 | [One share](decisions/one-share.md) | One evaluator for risks, headrooms and seats where sizes vary |
 | [One search](decisions/one-search.md) | One search for every budget, offer and rival, and why the planner did not shrink |
 | [Threads](decisions/thread-pool.md) | One pool for loops that nest under locks |
-| [Prices](decisions/planner-prices.md) | Planning a whole match with one cost, one profile and one certificate |
-| [The worst phone](decisions/worst-phone.md) | Which phases and offsets a bound holds for, and what its 99.9% covers |
 | [Planner](decisions/planner-rewrite.md) | One evaluator, one certifier and one search, for spreads and modes too |
 | [Planner: odds](decisions/planner-odds.md) | How likely a plan is to fail under long fades |
 | [Planner: search](decisions/planner-search.md) | How packets, slot order, risk and codes are chosen |
@@ -55,12 +75,8 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [Simulation](decisions/simulation.md) | How threads share a simulation |
 | [Links](decisions/links.md) | Asio and OpenSSL, or gRPC |
 | [Dialling](decisions/dialling.md) | Ways that are cut, lossy or slow |
-| [Run time](decisions/run-time.md) | How nodes agree on the time without a wall clock |
 | [Feed](decisions/feed.md) | One tree of relays, or stripes |
-| [Datagrams](decisions/datagrams.md) | Whether the stream travels by TCP, SRT or our own datagrams |
-| [The lead](decisions/lead.md) | Sending the feed ahead of the air, towers' reports, and why datagrams stay |
 | [Store](decisions/store.md) | How etcd recovers without trusting a disk |
-| [Ledgers](decisions/store-ledgers.md) | Recovering the store from our own records, and not from etcd's files |
 | [Plans without etcd](decisions/plans-without-etcd.md) | Why digests of the plans do not let two ledgers commit alone |
 | [Damaged ledgers](decisions/ledger-damage.md) | Damage or a newer format, and ledgers that disagree |
 | [Falling behind](decisions/falling-behind.md) | Which segment a late tower takes next |
@@ -73,14 +89,12 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [Receivers](decisions/receivers.md) | Shared memory, priority and the cost of a process |
 | [Early decoding](decisions/early-decoding.md) | When receivers looked at a block that was still on air, before cohorts |
 | [The margin](decisions/margin.md) | How much of the deadline a spread may take |
-| [Sizing](decisions/run-sizing.md) | How many phones a machine can carry |
 | [Admission](decisions/admission.md) | How a cluster's machines are told apart and judged |
 | [The dearest segment](decisions/dearest-segments.md) | Which segment sizing times |
 | [Absence](decisions/absence.md) | What evidence excuses a phone |
 | [Excuses](decisions/excuses.md) | What a pause, a cut or a crash may excuse, and a full disk |
 | [A block's clock](decisions/block-clock.md) | One clock for a block's slots and its deadline |
 | [Batches](decisions/batches.md) | How an outcome fits in under four bytes |
-| [Collectors](decisions/collectors.md) | One protocol for all links that carry reports |
 | [Verdict](decisions/verdict.md) | How reports become a verdict |
 | [Intervals](decisions/intervals.md) | An interval that holds under long and shared fades |
 | [Fault costs](decisions/fault-costs.md) | Charging harm to a fault by its kind |
@@ -88,44 +102,56 @@ their part's exact rules. [`bugs/`](bugs) has one file for each bug: who found i
 | [Pages](decisions/pages.md) | What the report page is made of |
 | [Advice](decisions/advice.md) | How the report's advice is planned |
 | [Library](decisions/library.md) | Why each datagram is signed, and how memory is bounded |
-| [Absence, and doubt](decisions/doubt.md) | One set of rules for absence, and when the verdict cannot tell |
 | [Zones](decisions/zones.md) | Why a collector that is cut off too is no witness |
-| [Operating 0.5.0](measurements/operating.md) | What an operator met, with figures for many hosts and a long run |
 | [Lost hosts](decisions/lost-hosts.md) | How others prove that a host is gone |
-| [A match on cheap machines](measurements/cheap-machines.md) | One trial in three sizes, and a recount that needs no rule of absence |
-| [The long trials of 0.6.0](measurements/trials-0.6.md) | A whole match, and two questions for separate machines |
-| [Many hosts on one machine](measurements/many-hosts-0.7.md) | The faults of the trial on 1,000 machines, on 144 hosts |
 | [Records of deletion](decisions/records-of-deletion.md) | How the store tells a deleted record from one that it never had |
 | [Whole runs](decisions/whole-runs.md) | When the collectors may erase a run |
 | [Salvage](decisions/salvage.md) | Saving what a damaged store still has |
-| [Each segment](decisions/each-segment.md) | A certificate for each segment, and `shed_peaks` |
 | [A cap for the encoder](decisions/cap.md) | `video.capped` and `ladder`, and why the covers stay |
 | [Proofs](decisions/planner-proofs.md) | Every offset and phase, where a few samples stood for all |
 | [Page server](decisions/page-server.md) | Bounding what a stranger can ask |
 | [Refused work](decisions/refused-work.md) | What was left out after 0.4.0 |
-| [Scale](measurements/scale.md) | What broke on the way to 1,000 machines, a whole match and a million phones |
-| [A million phones](measurements/million.md) | What a phone must cost without GFNI, and how near it has come |
-| [Checker](decisions/checker.md) | How the promises are checked from outside, and what that found |
 | [Steady tests](decisions/steady-tests.md) | Tests that count work or wait for events, where they measured time |
 | [One scheduler](decisions/test-scheduler.md) | Giving every test cores of its own |
-| [Where CI's time goes](measurements/ci-time.md) | What shortened CI, and what did not |
-| [Margins of the fault tests](measurements/test-margins.md) | How near each planted bug comes to going uncaught |
 | [Stalls of the machine](decisions/machine-stalls.md) | Telling a stall of the whole machine from load, and what it excuses in a test |
 | [A clock for tests](decisions/test-clock.md) | Whole nodes on a clock that leaves out the machine's stalls |
 | [Quick planted bugs](decisions/quick-planted-bugs.md) | A unit test that each planted bug must fail |
-| [The check of 0.4](checks/cluster-check-0.4.md) | Nothing: the fault schedules and a whole match, checked from outside on one machine |
-| [The last check of 0.5](checks/final-check-0.5.md) | Nothing: [the promises](checks/final-check/promises.md), checked from outside for the [cluster](checks/final-check/cluster.md), the [planner and files](checks/final-check/planner-and-files.md) and [operations](checks/final-check/operations.md), and the [original scripts](checks/final-check/original-scripts.md) of earlier bugs |
-| [The promises of 0.6](checks/promise-check-0.6.md) | Nothing: the manual's promises, checked from outside under load |
-| [The promises of 0.7](checks/promise-check-0.7.md) | Nothing: 173 promises, checked from outside under faults |
-| [Tests on a slower machine](measurements/tests-on-a-slower-machine.md) | Nothing: the tests' margins |
-| [The last checks of 0.7.0](checks/release-0.7.md) | Nothing: a whole match, the bugs' first scripts, the package and earlier releases |
-| [Speed of 0.4](measurements/speed-0.4.md) | Nothing: every run against 0.3.0 |
-| [Costs of 0.5](measurements/costs-0.5.md) | Nothing: what the fixes cost in time and slots, against 0.4.0 |
-| [Speed of 0.6](measurements/speed-0.6.md) | Nothing: planning, budgets and phones, against 0.5.0 and the first version |
-| [Installing 0.6.0](checks/release-0.6.md) | Nothing: the package, an install from git, the runs of every release, and a first use of the manual |
 | [The manual](decisions/manual.md) | What it leaves out, and how tests read it |
 | [Build](decisions/build.md) | How the build and the CI fit two cores |
-| [Speed](measurements/performance-0.2.0.md) and [scale](measurements/scale-0.2.0.md) as of 0.2.0 | Nothing: the logs of that release |
+
+## Measurements
+
+| Page | About |
+|---|---|
+| [Baseline](measurements/baseline.md) | The version that later ones are measured against |
+| [Costs since 0.6.0](measurements/costs-0.7.md) | What the fixes cost in time, slots and crowds |
+| [Operating 0.5.0](measurements/operating.md) | What an operator met, with figures for many hosts and a long run |
+| [A match on cheap machines](measurements/cheap-machines.md) | One trial in three sizes, and a recount that needs no rule of absence |
+| [The long trials of 0.6.0](measurements/trials-0.6.md) | A whole match, and two questions for separate machines |
+| [Many hosts on one machine](measurements/many-hosts-0.7.md) | The faults of the trial on 1,000 machines, on 144 hosts |
+| [Scale](measurements/scale.md) | What broke on the way to 1,000 machines, a whole match and a million phones |
+| [A million phones](measurements/million.md) | What a phone must cost without GFNI, and how near it has come |
+| [Where CI's time goes](measurements/ci-time.md) | What shortened CI, and what did not |
+| [Margins of the fault tests](measurements/test-margins.md) | How near each planted bug comes to going uncaught |
+| [Tests on a slower machine](measurements/tests-on-a-slower-machine.md) | The tests' margins |
+| [Speed of 0.4](measurements/speed-0.4.md) | Every run against 0.3.0 |
+| [Costs of 0.5](measurements/costs-0.5.md) | What the fixes cost in time and slots, against 0.4.0 |
+| [Speed of 0.6](measurements/speed-0.6.md) | Planning, budgets and phones, against 0.5.0 and the first version |
+| [Speed](measurements/performance-0.2.0.md) and [scale](measurements/scale-0.2.0.md) as of 0.2.0 | The logs of that release |
+
+## Checks
+
+| Page | About |
+|---|---|
+| [Checked tests](checks/checked-tests.md) | Whether changes to tests lost strength, and what was restored |
+| [The check of 0.4](checks/cluster-check-0.4.md) | The fault schedules and a whole match, checked from outside on one machine |
+| [The last check of 0.5](checks/final-check-0.5.md) | [the promises](checks/final-check/promises.md), checked from outside for the [cluster](checks/final-check/cluster.md), the [planner and files](checks/final-check/planner-and-files.md) and [operations](checks/final-check/operations.md), and the [original scripts](checks/final-check/original-scripts.md) of earlier bugs |
+| [The promises of 0.6](checks/promise-check-0.6.md) | The manual's promises, checked from outside under load |
+| [The promises of 0.7](checks/promise-check-0.7.md) | 173 promises, checked from outside under faults |
+| [The last checks of 0.7.0](checks/release-0.7.md) | A whole match, the bugs' first scripts, the package and earlier releases |
+| [Installing 0.6.0](checks/release-0.6.md) | The package, an install from git, the runs of every release, and a first use of the manual |
+
+## Patches
 
 A `.patch` file holds a rival that lost, or the program that measured it. Its first lines name the
 commit that it applies to:

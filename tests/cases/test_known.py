@@ -41,4 +41,5 @@ def test_the_known_issues_are_exactly_the_open_bugs() -> None:
 
 def test_the_readme_repeats_exactly_those_that_lose_data_or_give_a_wrong_answer() -> None:
     gravest = re.findall(r"(?s)\n## (?:Lost data|Wrong answers)\n(.*?)(?=\n## |$)", KNOWN_ISSUES)
-    assert bugs_in((ROOT / "README.md").read_text()) == bugs_in("\n".join(gravest))
+    section = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
+    assert sorted(re.findall(r"\b[A-Z]+\d+\b", section)) == bugs_in("\n".join(gravest))
