@@ -40,6 +40,11 @@ Pass::Pass(const PhoneShare& share, std::uint32_t segment)
       place_(Random(Stream::kPlayingOrder, {share.phone_at(0), segment}).below(places_)) {}
 
 std::uint32_t Pass::next_place() {
+  if (is_repeating()) {
+    const std::uint32_t place = put_back_.back();
+    put_back_.pop_back();
+    return place;
+  }
   --left_;
   place_ += stride_;
   if (place_ >= places_) place_ -= places_;

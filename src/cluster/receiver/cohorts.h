@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "cluster/receiver/phone_share.h"
 #include "core/base/duration.h"
@@ -16,13 +17,17 @@ std::uint32_t stride_among(std::uint32_t places);
 
 // Gives each of a receiver's places once. Any stretch of them is spread evenly over all, and so
 // over the groups. Under overload the last go unplayed, so each segment starts elsewhere.
+// Places that are put back come again after all the others.
 class Pass {
  public:
   Pass(const PhoneShare& share, std::uint32_t segment);
 
   std::uint32_t segment() const { return segment_; }
-  bool is_over() const { return left_ == 0; }
+  bool is_over() const { return left_ == 0 && put_back_.empty(); }
+  // The next place is one that was put back.
+  bool is_repeating() const { return left_ == 0; }
   std::uint32_t next_place();
+  void put_back(std::uint32_t place) { put_back_.push_back(place); }
 
  private:
   std::uint32_t segment_;
@@ -30,6 +35,7 @@ class Pass {
   std::uint32_t stride_;
   std::uint32_t place_;
   std::uint32_t left_ = places_;
+  std::vector<std::uint32_t> put_back_;
 };
 
 // Keeps a cohort's wall time within an eighth of the margin, as far as one phone allows.

@@ -9,13 +9,13 @@
 namespace layercast::inline receiver {
 
 Player::Player(const RunSettings& settings, const PhoneShare& share, RingReader& ring,
-               ResultTable& table, ReadClock now)
+               ResultTable& table, Clocks clocks)
     : run_(settings.id),
       scenario_(settings.scenario),
       share_(share),
       ring_(ring),
       table_(table),
-      now_(std::move(now)) {
+      clocks_(std::move(clocks)) {
   free_scratch();
 }
 
@@ -37,11 +37,30 @@ void Player::gather(Pass& pass) {
   places_.clear();
   numbers_.clear();
   for (const std::uint32_t size = size_.next(); places_.size() < size && !pass.is_over();) {
+    const bool repeats = pass.is_repeating();
     const std::uint32_t place = pass.next_place();
-    if (table_.result(pass.segment(), place)) continue;
+    if (!repeats && table_.result(pass.segment(), place)) continue;
     places_.push_back(place);
     numbers_.push_back(share_.phone_at(place));
   }
+}
+
+// The cohort overran its margin, and would not have with a core of its own. One that was stopped
+// has no such evidence.
+bool Player::was_kept_from_core(const ThreadUsage& before, Duration took) const {
+  const Duration margin = scenario_.times().margin();
+  if (took <= margin) return false;
+  const std::optional<Duration> own = own_time_between(before, clocks_.usage());
+  return own && *own <= margin;
+}
+
+// A try that the deadline cuts short takes no layer away that an earlier one verified in time.
+void Player::write(std::uint32_t segment, std::uint32_t place, PhoneResult result) {
+  if (const std::optional<PhoneResult> earlier = table_.result(segment, place)) {
+    if (result.outcome.layer < earlier->outcome.layer) result = *earlier;
+    result.was_retried = true;
+  }
+  table_.set_result(segment, place, result);
 }
 
 void Player::play_cohort(Pass& pass) {
@@ -54,22 +73,26 @@ void Player::play_cohort(Pass& pass) {
   const SegmentTimes times = scenario_.times();
   const Duration latest = last_decode_time(scenario_, segment) - times.frame_start(segment + 1);
   std::array<PhoneResult, kMaxLayers + 1> by_layer{};
-  const Instant start = now_();
+  const ThreadUsage usage = clocks_.usage();
+  const Instant start = clocks_.now();
   const std::span<const Outcome> outcomes = phones_->play(numbers_, [&](std::uint32_t layer) {
-    const Instant now = now_();
+    const Instant now = clocks_.now();
     PhoneResult& verified = by_layer[layer];
     verified.latency = now - start;
     verified.decode_time = ring_.time_of(segment, now) - times.frame_start(segment + 1);
     return verified.latency <= times.margin() && verified.decode_time <= latest;
   });
-  size_.note(size, now_() - start);
+  const Duration took = clocks_.now() - start;
+  const bool plays_again = was_kept_from_core(usage, took);
+  size_.note(size, took);
 
   if (ring_.lapped(segment)) return;
   for (std::uint32_t i = 0; i < size; ++i) {
     const Ladder ladder = scenario_.ladder_of(scenario_.groups[scenario_.group_of(numbers_[i])]);
     PhoneResult result = by_layer[ladder.in_plan(outcomes[i].layer)];
     result.outcome = outcomes[i];
-    table_.set_result(segment, places_[i], result);
+    write(segment, places_[i], result);
+    if (plays_again && result.outcome.cause == Cause::kMissed) pass.put_back(places_[i]);
   }
 }
 

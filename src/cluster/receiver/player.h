@@ -2,8 +2,11 @@
 //
 // A real phone has a CPU of its own, and the margin from the block's end to the deadline. So a
 // cohort's start stands for the block's end, and a layer counts only if it is verified both within
-// the margin of that start and before the deadline. A phone that has a result is not played again,
-// by this process or by its successor.
+// the margin of that start and before the deadline.
+//
+// A phone that overran the margin only because the receiver was kept from its core is played again
+// from scratch, in a later cohort and under the same two limits. It keeps the better result. No
+// other phone that has a result is played again, by this process or by its successor.
 #pragma once
 
 #include <cstdint>
@@ -17,16 +20,21 @@
 #include "cluster/receiver/result_table.h"
 #include "cluster/receiver/ring.h"
 #include "core/phone/phone.h"
+#include "os/thread_usage.h"
 
 namespace layercast::inline receiver {
 
-using ReadClock = std::function<Instant()>;
+// All that a receiver learns of time.
+struct Clocks {
+  std::function<Instant()> now = BootClock::now;
+  std::function<ThreadUsage()> usage = thread_usage;
+};
 
 class Player {
  public:
   // Keeps references to the settings, the ring and the table.
   Player(const RunSettings& settings, const PhoneShare& share, RingReader& ring, ResultTable& table,
-         ReadClock now = BootClock::now);
+         Clocks clocks = {});
 
   Pass begin(std::uint32_t segment) const { return {share_, segment}; }
 
@@ -39,13 +47,15 @@ class Player {
  private:
   void tune(std::uint32_t segment);
   void gather(Pass& pass);
+  bool was_kept_from_core(const ThreadUsage& before, Duration took) const;
+  void write(std::uint32_t segment, std::uint32_t place, PhoneResult result);
 
   const RunId run_;
   const Scenario& scenario_;
   const PhoneShare share_;
   RingReader& ring_;
   ResultTable& table_;
-  ReadClock now_;
+  Clocks clocks_;
   std::unique_ptr<Phones> phones_;
   std::optional<std::uint32_t> tuned_to_;
   CohortSize size_{scenario_.times().margin()};

@@ -18,15 +18,15 @@ constexpr Duration kWaitForSeal = 5ms;
 }  // namespace
 
 Receiver::Receiver(const RunSettings& settings, const PhoneShare& share, RingReader& ring,
-                   ResultTable& table, std::uint32_t waves, WaveLane* lane, ReadClock now)
+                   ResultTable& table, std::uint32_t waves, WaveLane* lane, Clocks clocks)
     : scenario_(settings.scenario),
       number_(share.number_in_run()),
       waves_(waves),
       ring_(ring),
       table_(table),
       lane_(lane),
-      now_(std::move(now)),
-      player_(settings, share, ring, table, now_) {}
+      now_(clocks.now),
+      player_(settings, share, ring, table, std::move(clocks)) {}
 
 bool Receiver::step() {
   const std::uint32_t bell = ring_.bell();

@@ -21,7 +21,7 @@ class Receiver {
   // Keeps references to the settings, the ring, the table and the lane. `waves` is from
   // waves_for(), and a lone wave needs no lane.
   Receiver(const RunSettings& settings, const PhoneShare& share, RingReader& ring,
-           ResultTable& table, std::uint32_t waves, WaveLane* lane, ReadClock now = BootClock::now);
+           ResultTable& table, std::uint32_t waves, WaveLane* lane, Clocks clocks = {});
 
   // Plays a cohort, if one is due and the lane is free. Returns for how long nothing will be due,
   // unless the ring's bell rings, or nothing once the run is over.
@@ -42,7 +42,7 @@ class Receiver {
   RingReader& ring_;
   ResultTable& table_;
   WaveLane* lane_;
-  ReadClock now_;
+  std::function<Instant()> now_;
   Player player_;
   std::deque<Pass> passes_;  // Those that are not over, in the order of their deadlines.
   std::uint32_t next_segment_ = 0;

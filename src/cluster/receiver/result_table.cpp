@@ -35,7 +35,8 @@ struct Field {
 constexpr Field kDecodeTime{0, 16};
 constexpr Field kLatency{16, 16};
 constexpr Field kLayer{32, 6};
-constexpr Field kCause{38, 6};
+constexpr Field kCause{38, 5};
+constexpr Field kRetried{43, 1};
 
 Duration unit_for(Duration longest) { return longest / kTimeUnits + Duration(1); }
 
@@ -107,7 +108,7 @@ std::optional<PhoneResult> ResultTable::result(std::uint32_t segment, std::uint3
     return PhoneResult{{.cause = Cause::kFailed}};
   }
   return PhoneResult{outcome, kDecodeTime.get(entry) * decode_unit_,
-                     kLatency.get(entry) * latency_unit_};
+                     kLatency.get(entry) * latency_unit_, kRetried.get(entry) != 0};
 }
 
 void ResultTable::set_result(std::uint32_t segment, std::uint32_t place,
@@ -115,7 +116,8 @@ void ResultTable::set_result(std::uint32_t segment, std::uint32_t place,
   const std::uint64_t value = kLayer.put(result.outcome.layer) |
                               kCause.put(static_cast<std::uint8_t>(result.outcome.cause)) |
                               kDecodeTime.put(in_units(result.decode_time, decode_unit_)) |
-                              kLatency.put(in_units(result.latency, latency_unit_));
+                              kLatency.put(in_units(result.latency, latency_unit_)) |
+                              kRetried.put(result.was_retried ? 1 : 0);
   words_[word_of(segment, place)].store(std::uint64_t{segment + 1} << kValueBits | value,
                                         std::memory_order_relaxed);
 }

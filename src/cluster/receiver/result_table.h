@@ -26,6 +26,7 @@ struct PhoneResult {
   // of its cohort. Each is kept rounded up to a 65,535th of the most that it may be.
   Duration decode_time{};
   Duration latency{};
+  bool was_retried = false;
 };
 
 class ResultTable {

@@ -27,7 +27,7 @@ struct RingNotices {
 namespace {
 
 // It covers the result tables too.
-constexpr std::uint32_t kFormat = 4;
+constexpr std::uint32_t kFormat = 5;
 
 // When run time leaps by more than this, sleeping readers are woken to set their alarms anew.
 constexpr Duration kOversleep = std::chrono::milliseconds(5);

@@ -28,7 +28,20 @@ class Bench {
 
   void restart() {
     receiver_.emplace(run_.settings, PhoneShare{run_.settings.assignment()}, ring_, table_, waves_,
-                      nullptr, [this] { return now_ += step_(); });
+                      nullptr,
+                      Clocks{[this] { return now_ += step_(); }, [this] { return usage(); }});
+  }
+
+  // For a step: time that passes while the receiver is off its core. It runs for all other time.
+  Duration queued(Duration time) { return stolen(time, /*counts_as_running=*/false); }
+  Duration stolen(Duration time, bool counts_as_running = true) {
+    not_sampled_ += time;
+    if (!counts_as_running) not_running_ += time;
+    return time;
+  }
+  Duration stopped(Duration time) {
+    ++sleeps_;
+    return queued(time);
   }
 
   // How far the clock moves before each reading. A cohort reads it as it starts, and for each
@@ -67,10 +80,27 @@ class Bench {
     return found;
   }
 
+  std::uint32_t retried(std::uint32_t segment) const {
+    std::uint32_t count = 0;
+    for (std::uint32_t place = 0; place < run_.scenario.phones(); ++place) {
+      if (table_.result(segment, place).value_or(PhoneResult{}).was_retried) ++count;
+    }
+    return count;
+  }
+
  private:
+  ThreadUsage usage() const {
+    constexpr Duration kTick = 4ms;
+    const Duration time = now_.time_since_epoch();
+    return {time - not_running_, (time - not_sampled_) / kTick * kTick, kTick, sleeps_};
+  }
+
   const SmallRun& run_;
   const std::uint32_t waves_;
   Instant now_{100h};
+  Duration not_running_{};
+  Duration not_sampled_{};
+  std::int64_t sleeps_ = 1;
   std::function<Duration()> step_ = [] { return 0s; };
   const RingShape shape_ = RingShape::of(run_.scenario, {});
   AlignedBytes ring_memory_ = AlignedBytes(shape_.bytes());
@@ -162,12 +192,12 @@ TEST(Receiver, ALayerThatTakesLongerThanTheMarginIsMissedLongBeforeTheDeadline) 
   }
 }
 
-TEST(Receiver, AStallCostsOnlyTheRunningCohortWhichGetsNoSecondTry) {
+TEST(Receiver, AStopCostsOnlyTheRunningCohortWhichGetsNoSecondTry) {
   const LateSpreadRun run(300);
   std::int64_t most = 0;
   for (int stall = 100; stall < 105; ++stall) {
     Bench bench(run);
-    bench.set_step([left = stall]() mutable { return --left == 0 ? 1s : 0s; });
+    bench.set_step([&, left = stall]() mutable { return --left == 0 ? bench.stopped(1s) : 0s; });
     bench.air(run.encode(0));
     bench.set_time(run.scenario.start_of(1));
     bench.play_all_that_is_due();
@@ -181,6 +211,91 @@ TEST(Receiver, AStallCostsOnlyTheRunningCohortWhichGetsNoSecondTry) {
   }
   EXPECT_GT(most, 1);
   EXPECT_LE(most, kLargestCohort);
+}
+
+TEST(Receiver, ACohortThatWasKeptFromItsCoreIsPlayedAgainWithinTheMargin) {
+  SmallRun run(300);
+  run.scenario.spread_ms = run.scenario.deadline_ms - 80;
+  for (const bool is_stolen : {false, true}) {
+    std::uint32_t most = 0;
+    for (int stall = 100; stall < 105; ++stall) {
+      Bench bench(run);
+      bench.set_step([&, left = stall]() mutable {
+        return --left != 0 ? 100us : is_stolen ? bench.stolen(1s) : bench.queued(1s);
+      });
+      bench.air(run.encode(0));
+      bench.set_time(run.scenario.start_of(1));
+      bench.play_all_that_is_due();
+
+      EXPECT_EQ(bench.outcomes(0), run.simulate(0));
+      for (std::uint32_t place = 0; place < 300; ++place) {
+        ASSERT_LT(bench.table().result(0, place)->latency, 1ms);
+      }
+      most = std::max(most, bench.retried(0));
+    }
+    EXPECT_GT(most, 1);
+    EXPECT_LE(most, kLargestCohort);
+  }
+}
+
+// The steps of a lone phone with two layers: the receiver looks, the cohort starts, each layer is
+// verified, and the cohort ends.
+enum Step { kLook, kStart, kFirstLayer, kSecondLayer, kEnd, kSteps };
+
+PhoneResult result_of_a_lone_phone(const std::function<Duration(Bench&, int)>& step,
+                                   Duration before_the_deadline = 10s) {
+  const LateSpreadRun run(1);
+  Bench bench(run);
+  bench.set_step([&, count = 0]() mutable { return step(bench, count++); });
+  bench.air(run.encode(0));
+  bench.set_time(run.scenario.deadline_of(0) - before_the_deadline);
+  bench.play_all_that_is_due();
+  return *bench.table().result(0, 0);
+}
+
+TEST(Receiver, APhoneThatIsSlowByItselfGetsNoSecondTryEvenIfItAlsoWaited) {
+  for (const Duration wait : {0s, 1s}) {
+    const PhoneResult result = result_of_a_lone_phone([&](Bench& bench, int step) {
+      return step == kSecondLayer ? 81ms + bench.queued(wait) : 0s;
+    });
+    EXPECT_EQ(result.outcome, (Outcome{1, Cause::kMissed}));
+    EXPECT_FALSE(result.was_retried);
+  }
+}
+
+TEST(Receiver, AStoppedPhoneGetsNoSecondTryEvenIfItAlsoWaited) {
+  const PhoneResult result = result_of_a_lone_phone([](Bench& bench, int step) {
+    return step == kSecondLayer ? bench.stopped(1ms) + bench.queued(1s) : 0s;
+  });
+  EXPECT_EQ(result.outcome, (Outcome{1, Cause::kMissed}));
+}
+
+TEST(Receiver, APhoneIsPlayedAgainForAsLongAsItIsKeptFromItsCore) {
+  const PhoneResult result = result_of_a_lone_phone([](Bench& bench, int step) {
+    return step % kSteps == kSecondLayer && step < 20 * kSteps ? bench.queued(100ms) : 0s;
+  });
+  EXPECT_EQ(result.outcome, (Outcome{2, Cause::kNone}));
+  EXPECT_TRUE(result.was_retried);
+}
+
+TEST(Receiver, ASecondTryThatIsSlowByItselfIsMissed) {
+  const PhoneResult result = result_of_a_lone_phone([](Bench& bench, int step) -> Duration {
+    if (step == kSecondLayer) return bench.queued(1s);
+    return step == kSecondLayer + kSteps ? 81ms : 0s;
+  });
+  EXPECT_EQ(result.outcome, (Outcome{1, Cause::kMissed}));
+  EXPECT_TRUE(result.was_retried);
+}
+
+TEST(Receiver, ASecondTryPastTheDeadlineNeitherCountsNorTakesALayerAway) {
+  const PhoneResult result = result_of_a_lone_phone(
+      [](Bench& bench, int step) -> Duration {
+        if (step == kSecondLayer) return bench.queued(990ms);
+        return step == kFirstLayer + kSteps ? 20ms : 0s;
+      },
+      1s);
+  EXPECT_EQ(result.outcome, (Outcome{1, Cause::kMissed}));
+  EXPECT_TRUE(result.was_retried);
 }
 
 TEST(Receiver, AbandonsASegmentAtItsDeadlineThoughTheCohortHasMarginLeft) {

@@ -105,7 +105,7 @@ BUGS = {
             "cohorts_stopped",
             Rule.MARGIN,
             "receiver",
-            "Receiver.AStallCostsOnlyTheRunningCohortWhichGetsNoSecondTry",
+            "Receiver.AStopCostsOnlyTheRunningCohortWhichGetsNoSecondTry",
         ),
         Bug(
             "overwritten-plan",
