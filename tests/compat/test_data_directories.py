@@ -93,6 +93,8 @@ def listed(cluster: Path) -> dict[str, bool]:
         ("0.5.0", "crashed", None),
         ("0.6.0", "stopped", None),
         ("0.6.0", "crashed", None),
+        ("0.7.0", "stopped", None),
+        ("0.7.0", "crashed", None),
     ],
 )
 def test_a_run_is_fetched_whole_from_upgraded_nodes(
