@@ -88,7 +88,8 @@ void add_times(std::vector<Row>& facts, const char* name, const Histogram& times
                          times.quantile_ms(0.99), times.quantile_ms(0.999), meaning)});
 }
 
-void add_cluster_facts(std::vector<Row>& facts, const Verdict& verdict) {
+void add_cluster_facts(std::vector<Row>& facts, const RunSettings& settings,
+                       const Verdict& verdict) {
   const Counts& all = verdict.totals.all;
   const Measurements& measured = verdict.totals.measurements;
   facts.push_back(
@@ -101,6 +102,12 @@ void add_cluster_facts(std::vector<Row>& facts, const Verdict& verdict) {
       verdict.knows_restarts ? counted(verdict.log.node_restarts, "node") : "unknown for nodes";
   facts.push_back(
       {"Restarts", fmt::format("{}, {}", nodes, counted(measured.receiver_restarts, "receiver"))});
+  if (verdict.knows_backlog()) {
+    facts.push_back(
+        {"Backlog", fmt::format("at most {} ms, with a head start of {} ms; {} retried",
+                                whole_ms(measured.backlog), whole_ms(settings.head_start()),
+                                counted(measured.retried, "outcome"))});
+  }
   add_times(facts, "Decoded", measured.decode_times, "after the segment's end");
   add_times(facts, "Latency", measured.latencies, "from a segment's last slot to the decode");
   add_times(facts, "Feed delay", measured.feed_delays, "from a tower to a host");
@@ -121,7 +128,7 @@ void print_facts(const RunSettings& settings, const Verdict& verdict) {
                    counted(settings.assignment().most_phones_per_process(), "phone"))},
       {"Mean bitrate", with_commas(std::llround(all.mean_kbps())) + " kbit/s"},
       {"Causes", listed(named_counts(verdict.totals.causes))}};
-  if (!settings.simulated) add_cluster_facts(facts, verdict);
+  if (!settings.simulated) add_cluster_facts(facts, settings, verdict);
 
   const std::chrono::duration<double, std::micro> cpu_time = from_seconds(verdict.cpu_seconds());
   std::string cpu = fmt::format("{:.1f} s, {:.1f} µs an outcome", verdict.cpu_seconds(),

@@ -117,11 +117,11 @@ def test_a_run_is_fetched_whole_from_upgraded_nodes(
     for copy in copies:
         assert len(plans) == 8 and plans_in(copy) == plans
         assert layercast("export", copy) == (tmp_path / "export.csv").read_text()
-        # V312. No earlier release opens settings of a format above 4.
-        assert json.loads((copy / "run.json").read_text())["format"] > 4
+        # V312. No earlier release opens settings of a format above 5.
+        assert json.loads((copy / "run.json").read_text())["format"] > 5
     assert not [*disks.glob("*/etcd"), *disks.glob("*/saved-log"), *disks.glob("*/*.damaged*")]
-    # T501. Releases 0.5.0 and 0.6.0 start on any label up to format 4.
-    assert min(json.loads(label.read_text())["format"] for label in disks.glob("*/node*.json")) > 4
+    # T501. Earlier releases start on labels of up to format 6.
+    assert min(json.loads(label.read_text())["format"] for label in disks.glob("*/node*.json")) > 6
 
 
 def test_a_run_that_only_the_old_collectors_call_collected_outlasts_four_more(

@@ -57,6 +57,11 @@ function machinesCard(report) {
     ["Restarts", report.restarts === null ? "unknown" : commas(report.restarts)],
     [term("absent", "Absent"), percent(report.absent_share)],
   ];
+  if (report.head_start_ms !== null && report.largest_backlog_ms !== null) {
+    cluster.push([term("head start", "Head start"), milliseconds(report.head_start_ms)],
+      [term("backlog", "Largest backlog"), milliseconds(report.largest_backlog_ms)],
+      [term("retried", "Retried"), commas(report.retried)]);
+  }
   return card("The machines",
     report.simulated
       ? ["This was a simulation, which has no clock. To measure decoding against the ",

@@ -27,6 +27,11 @@ const TERMS = {
   frame: "The air time of one segment's length. A segment begins in its own frame, and may run " +
     "on into later ones.",
   deadline: "How long after its frame a phone may take to decode a segment.",
+  "head start": "How much earlier than usual the hosts get each segment's packets. It gives a " +
+    "host time for all its phones, and no phone more time to decode.",
+  backlog: "How long a segment's phones waited while their host still played earlier segments.",
+  retried: "Outcomes that were decoded again from scratch, because other work had taken the " +
+    "host's core. The decode that counts is still whole and on time.",
   mode: "The modulation and coding of a packet. A robust mode carries few bytes in a slot, and a " +
     "fast one carries more but is lost more often.",
   "95% interval": "Where the share would probably lie in a far longer run.",

@@ -260,6 +260,10 @@ interface RunReport {
   absent_share: number;
   // Null if the run has no log.
   restarts: number | null;
+  retried: number;
+  // Both are null for a simulation, and the second for a run that an older release stored.
+  head_start_ms: number | null;
+  largest_backlog_ms: number | null;
   causes: Record<string, number>;
   not_sent: number;
   absences: Record<string, number>;

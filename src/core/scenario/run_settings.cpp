@@ -14,7 +14,8 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::uint32_t kFormat = 5;
+constexpr std::uint32_t kFormat = 6;
+constexpr std::uint32_t kMaxExtraHeadStartMs = 10'000;
 
 constexpr std::array<std::string_view, 3> kAssumptionNames{"none", "frozen", "independent"};
 
@@ -352,6 +353,9 @@ RunSettings read_settings(const Setting& document) {
   settings.keeps_unjudged_groups =
       !document["keeps_unjudged_groups"] || document["keeps_unjudged_groups"].flag();
   settings.has_head_start = document["has_head_start"] && document["has_head_start"].flag();
+  if (const Setting extra = document["extra_head_start_ms"]) {
+    settings.extra_head_start = std::chrono::milliseconds(extra.whole(0, kMaxExtraHeadStartMs));
+  }
   Scenario& scenario = settings.scenario;
   scenario.best_effort = document["best_effort"].flag();
   // Before there was a choice, runs were planned for their mean.
@@ -383,6 +387,7 @@ std::string serialize(const RunSettings& settings) {
       {"simulated", settings.simulated},
       {"keeps_unjudged_groups", settings.keeps_unjudged_groups},
       {"has_head_start", settings.has_head_start},
+      {"extra_head_start_ms", settings.extra_head_start / std::chrono::milliseconds(1)},
       {"hosts", settings.hosts},
       {"receivers_per_host", settings.receivers_per_host},
       {"planner_hint", settings.planner_hint}};

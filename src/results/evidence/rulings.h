@@ -52,6 +52,8 @@ class Rulings {
   std::uint32_t segments_reported() const { return segments_reported_; }
   // The same for a batch or a tower's record.
   std::uint32_t segments_recorded() const { return absences_.segments_recorded(); }
+  // That of the release whose hosts played the run.
+  int format() const { return formats_.empty() ? kReportFormat : *formats_.begin(); }
   const SupervisorsWord& supervisors() const { return supervisors_; }
 
  private:

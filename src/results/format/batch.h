@@ -291,6 +291,10 @@ struct Batch {
   // The most segments that the host or a receiver took to resume, among those that did so in this
   // one or have yet to.
   std::uint32_t slowest_resume = 0;
+  // The outcomes that were played again from scratch, since their cohort was kept from its core.
+  std::uint32_t retried = 0;
+  // The longest that this segment's phones waited behind the work of earlier segments.
+  Duration backlog{};
   // The host's and its receivers', since the last batch.
   Duration cpu_time{};
   // To each phone's last verified decode: from the end of the segment's frame, and from the start

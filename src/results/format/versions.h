@@ -4,11 +4,12 @@
 
 namespace layercast::inline results {
 
-inline constexpr int kReportFormat = 6;
+inline constexpr int kReportFormat = 7;
 
-// Those of releases 0.5 and 0.6.
+// Those of releases 0.5, 0.6 and 0.7.
 inline constexpr int kFormatOf05 = 4;
 inline constexpr int kFormatOf06 = 5;
+inline constexpr int kFormatOf07 = 6;
 
 // Each earlier one has a rule of its own, in evidence/format_N.
 inline constexpr int kOldestFormatOfTodaysRule = kFormatOf05;

@@ -1,6 +1,7 @@
 // From all the batches of one segment to one outcome for each phone.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <set>
@@ -31,6 +32,8 @@ struct HostOutcomes {
 // What the hosts measured beside the outcomes.
 struct Measurements {
   std::uint64_t receiver_restarts = 0;
+  std::uint64_t retried = 0;
+  Duration backlog{};  // The largest.
   Duration cpu_time{};
   Histogram decode_times;
   Histogram latencies;
@@ -41,6 +44,8 @@ struct Measurements {
   template <typename Part>
   void add(const Part& part) {
     receiver_restarts += part.receiver_restarts;
+    retried += part.retried;
+    backlog = std::max(backlog, part.backlog);
     cpu_time += part.cpu_time;
     decode_times.add(part.decode_times);
     latencies.add(part.latencies);

@@ -40,6 +40,7 @@ class OutcomeReader {
   std::uint32_t segments_reported() const { return rulings_->segments_reported(); }
   // The same for a batch or a tower's record.
   std::uint32_t segments_aired() const { return rulings_->segments_recorded(); }
+  int format() const { return rulings_->format(); }
   const SupervisorsWord& supervisors() const { return rulings_->supervisors(); }
   const RunEnd& end() const { return *end_; }
   const Damage& damage() const { return damage_; }

@@ -186,6 +186,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   }
   verdict.knows_restarts = settings.simulated || (run.has_log() && verdict.log_damage.empty());
   ReadAhead reader(run, extent);
+  if (!settings.simulated) verdict.format = reader.format();
   const SupervisorsWord& supervisors = reader.supervisors();
   for (const FaultRecord& record : supervisors.faults) {
     verdict.log.add(settings.scenario.faults, record);

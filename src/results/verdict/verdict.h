@@ -39,6 +39,8 @@ struct Verdict {
   // Such as "2 faults were not tried". Empty if all faults and events struck in full.
   std::string untried;
 
+  // That of the hosts' reports. A simulation has none.
+  std::optional<int> format;
   Totals totals;
   WorstPhones worst;
   // For each group, the mean over the stored plans. Empty if there are none.
@@ -84,6 +86,7 @@ struct Verdict {
   // The harm in a rehearsal that no fault accounts for.
   std::optional<FaultCost> unexplained;
 
+  bool knows_backlog() const { return format > kFormatOf07; }
   double cpu_seconds() const;
   // The ruling, and what must not be overlooked beside it.
   std::string headline() const;

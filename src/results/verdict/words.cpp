@@ -34,6 +34,10 @@ std::string listed(const NamedCounts& counts) {
 
 std::string exact_percent(double share) { return fmt::format("{:.12g}%", share * 100); }
 
+std::int64_t whole_ms(Duration time) {
+  return std::chrono::ceil<std::chrono::milliseconds>(time).count();
+}
+
 std::string describe(const RangeSet& numbers, const std::string& noun) {
   constexpr std::size_t kRangesListed = 5;
   std::vector<std::string> parts;

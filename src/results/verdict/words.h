@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 
+#include "core/base/duration.h"
 #include "core/base/ranges.h"
 #include "core/scenario/wording.h"
 #include "results/tally/counts.h"
@@ -26,6 +27,9 @@ std::string listed(const NamedCounts& counts);
 
 // Such as "99.995%": a setting, with all its digits.
 std::string exact_percent(double share);
+
+// Rounded up.
+std::int64_t whole_ms(Duration time);
 
 // Such as "segment 4" or "segments 4-9, 12". A long list is cut short.
 std::string describe(const RangeSet& numbers, const std::string& noun);

@@ -14,6 +14,7 @@ using testing::ThrowsMessage;
 RunSettings elaborate_settings() {
   RunSettings settings{.id = ~RunId{0}, .serial = 7, .hosts = 3, .receivers_per_host = 2};
   settings.planner_hint = "a \"hint\"";
+  settings.extra_head_start = std::chrono::milliseconds(750);
   settings.scenario =
       load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
                      .seed = ~std::uint64_t{1},
@@ -40,6 +41,7 @@ TEST(RunSettings, SurviveTheRoundTripExactly) {
   const RunSettings read = parse_run_settings(text);
   EXPECT_EQ(serialize(read), text);
   EXPECT_EQ(read.id, ~RunId{0});
+  EXPECT_EQ(read.extra_head_start, std::chrono::milliseconds(750));
   EXPECT_EQ(read.scenario.seed, ~std::uint64_t{1});
   EXPECT_EQ(read.scenario.assumption, Assumption::kIndependent);
   EXPECT_EQ(read.scenario.air->on_ms, 20.1);
@@ -106,7 +108,7 @@ TEST(RunSettings, ShedPeaksIfTheyWereStoredBeforeThatWasAChoice) {
   const std::string text = serialize(elaborate_settings());
   EXPECT_FALSE(parse_run_settings(text).scenario.shed_peaks);
   const std::string older =
-      changed(changed(text, "\"shed_peaks\":false,", ""), "\"format\":5", "\"format\":2");
+      changed(changed(text, "\"shed_peaks\":false,", ""), "\"format\":6", "\"format\":2");
   EXPECT_TRUE(parse_run_settings(older).scenario.shed_peaks);
   EXPECT_TRUE(parse_run_settings(serialize(parse_run_settings(older))).scenario.shed_peaks);
 }
@@ -153,7 +155,7 @@ TEST(RunSettings, ThatAreCutShortInvalidOrNewerAreRefused) {
   EXPECT_THROW(parse_run_settings(text.substr(0, text.size() - 1)), BadInput);
   EXPECT_THAT([&] { parse_run_settings(changed(text, "\"budget\":2500", "\"budget\":0")); },
               ThrowsMessage<BadInput>(HasSubstr("scenario.budget")));
-  EXPECT_THAT([&] { parse_run_settings(changed(text, "\"format\":5", "\"format\":6")); },
+  EXPECT_THAT([&] { parse_run_settings(changed(text, "\"format\":6", "\"format\":7")); },
               ThrowsMessage<BadInput>(HasSubstr("format")));
 }
 
@@ -161,7 +163,7 @@ TEST(RunSettings, KeepTheRoundingOfEventsThatTheyWereStoredWith) {
   const std::string text = serialize(elaborate_settings());
   EXPECT_FALSE(parse_run_settings(text).scenario.unrounded_events);
   const RunSettings older = parse_run_settings(
-      changed(changed(text, ",\"unrounded_events\":false", ""), "\"format\":5", "\"format\":2"));
+      changed(changed(text, ",\"unrounded_events\":false", ""), "\"format\":6", "\"format\":2"));
   EXPECT_TRUE(older.scenario.unrounded_events);
   EXPECT_TRUE(parse_run_settings(serialize(older)).scenario.unrounded_events);
 }

@@ -36,6 +36,8 @@ Batch eventful_batch() {
   batch.doubt = Doubt::kPauseOutOfTurn;
   batch.receiver_restarts = 2;
   batch.slowest_resume = 1;
+  batch.retried = 64;
+  batch.backlog = 380ms;
   batch.cpu_time = 1234567ns;
   batch.decode_times.add(0ms, 3);
   batch.decode_times.add(900ms);

@@ -210,6 +210,19 @@ TEST_F(VerdictTest, AReceiverMayTakeTwoSegmentsToResumeButNotThree) {
   EXPECT_THAT(reasons(), ElementsAre(HasSubstr("host-2 took 3 segments")));
 }
 
+TEST_F(VerdictTest, SumsTheRetriesAndGivesTheLargestBacklog) {
+  RunSettings settings = two_hosts();
+  settings.extra_head_start = 700ms;
+  begin(settings);
+  batch(0, 1).retried = 3;
+  batch(0, 1).backlog = 120ms;
+  batch(1, 2).retried = 2;
+  batch(1, 3).backlog = 45ms;
+  EXPECT_EQ(json()["retried"], 5);
+  EXPECT_EQ(json()["largest_backlog_ms"], 120);
+  EXPECT_EQ(json()["head_start_ms"], 700);
+}
+
 TEST_F(VerdictTest, ReadsTheUnionOfTheStoresAndCountsEachCopyOnce) {
   batches[3].receiver_restarts = 1;
   run->store(std::vector(batches.begin(), batches.begin() + 5), "collector-1");
