@@ -97,7 +97,7 @@ def test_a_stored_run_reads_as_it_did(run: Path) -> None:
                 clear_shares(part["groups"][index])
     work = iter(WORK_IN_GROUPS.get(run.name, []))
     work_in_rounds = iter(WORK_IN_ROUNDS.get(f"{run.parent.name}/{run.name}", []))
-    for replay in then["explain"]:
+    for replay in filter(lambda replay: replay["layers"], then["explain"]):  # Or it had no plan.
         grouped = layers_with(run, replay["segment"], in_format=2, more_than=1)
         in_rounds = layers_with(run, replay["segment"], in_format=3, more_than=0)
         for layer in replay["layers"]:
