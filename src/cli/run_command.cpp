@@ -16,6 +16,7 @@
 #include "cluster/control/deal/muster.h"
 #include "cluster/control/deal/space.h"
 #include "cluster/control/registry/running_cluster.h"
+#include "cluster/control/run/air_holder.h"
 #include "cluster/control/run/kept_runs.h"
 #include "cluster/control/run/rehearsal.h"
 #include "cluster/control/run/state_writer.h"
@@ -27,6 +28,7 @@
 #include "core/scenario/wording.h"
 #include "os/programs.h"
 #include "os/random_id.h"
+#include "os/user.h"
 #include "results/verdict/words.h"
 #include "web/live_view.h"
 
@@ -66,6 +68,7 @@ class RunCommand : public Command {
                      "Receiver processes on each host; up to 40 on a cluster");
     options.optional("--min-hosts", min_hosts_,
                      "On a cluster, go ahead with this many hosts; nine tenths");
+    options.flag("--replace", replace_, "On a cluster, end the run that is on air");
     options.flag("--force", force_, "Run although the machine or cluster cannot carry the load");
     options.flag("--fit", fit_, "Rehearse only as many phones as the machine or cluster can carry");
     options.optional("--wait", wait_seconds_,
@@ -101,6 +104,7 @@ class RunCommand : public Command {
       throw BadInput("--hosts is for a run on this machine, not with --cluster");
     }
     if (min_hosts_ && !cluster_) throw BadInput("--min-hosts needs --cluster");
+    if (replace_ && !cluster_) throw BadInput("--replace needs --cluster");
   }
 
   ExitStatus run_here(const Scenario& scenario) {
@@ -203,7 +207,8 @@ class RunCommand : public Command {
         draft = settings_for(*planner, layout, receivers);
         continue;
       }
-      const RunSettings settings = dealt(draft, dealing, receivers);
+      RunSettings settings = dealt(draft, dealing, receivers);
+      settings.owner = user_at_machine();
       if (const auto refusal = refuse_space(settings, stored_plan, nodes); refusal && !force_)
         refuse(*refusal);
       RunDirectory run = begin(settings);
@@ -212,13 +217,22 @@ class RunCommand : public Command {
         return show(run, [&] { return rehearse_on_cluster(run, cluster, options); });
       } catch (const HostsLost& lost) {
         announce(fmt::format("Dealing the phones again, since {}.", lost.what()));
-        run.discard();
+        give_up(run);
+        options.given_up = given_up_;
         leave_out(lost.hosts, machines);
       } catch (const HostCrowded&) {
-        run.discard();
+        give_up(run);
+        throw;
+      } catch (const AirTaken&) {
+        give_up(run);
         throw;
       }
     }
+  }
+
+  void give_up(RunDirectory& run) {
+    given_up_.insert(run.settings().id);
+    run.discard();
   }
 
   static RunSettings settings_for(const Planner& planner, const Layout& layout,
@@ -275,7 +289,9 @@ class RunCommand : public Command {
     return {.patience = from_seconds(wait_seconds_),
             .progress = progress_line(),
             .announce = announce,
-            .force = force_};
+            .force = force_,
+            .replace = replace_,
+            .given_up = given_up_};
   }
 
   ScenarioOptions scenario_;
@@ -291,6 +307,10 @@ class RunCommand : public Command {
   // phones than were asked for. Turn it on for a first look. journal/decisions/run-sizing.md has a
   // run of 12,000 such phones that missed nothing.
   bool fit_ = false;
+  // Spares the wait for another run's end. It is off, because that run is then lost. Turn it on to
+  // end a run of your own. See journal/bugs/Y16-a-second-run-ends-the-match.md.
+  bool replace_ = false;
+  std::set<RunId> given_up_;
   double wait_seconds_ = 90;
   bool json_ = false;
 };

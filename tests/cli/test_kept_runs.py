@@ -153,7 +153,8 @@ def test_a_run_that_a_host_still_owes_stays_until_that_is_written_off(cluster: C
 
     cluster.nodes["host-2"].kill()
     cluster.nodes.pop("host-2").communicate()
-    assert json.loads(cluster.air("1", "--min-hosts=1").communicate()[0])["unreported"] == 0
+    following = cluster.air("1", "--min-hosts=1", "--replace")
+    assert json.loads(following.communicate()[0])["unreported"] == 0
     shutil.rmtree(cluster.home / "host-2")
     cluster.start("host-2")
     cluster.fetch("owed", "--wait=10")

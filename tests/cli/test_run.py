@@ -492,7 +492,7 @@ def test_runs_whose_operator_is_lost_with_its_disk_are_fetched_from_the_cluster(
         first, nodes = lose_operator("--segments", 1000, "--seed", 9)
         hosts = [node for node in nodes.values() if node["role"] == "host"]
         eventually(lambda: all(total_of(host, "host_batches") > 0 for host in hosts))
-        second, _ = lose_operator()
+        second, _ = lose_operator("--replace")
         assert listed() == [(first, False), (second, False)]
 
         assert fetch("second")["verdict"] == "kept"

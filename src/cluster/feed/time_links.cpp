@@ -63,6 +63,12 @@ bool TimeLinks::is_run_shared(Instant since) const {
   return std::ranges::any_of(dialled_, shares) || std::ranges::any_of(accepted_, shares);
 }
 
+bool TimeLinks::has_operator() const {
+  return std::ranges::any_of(accepted_, [](const FeedLink& link) {
+    return link.shares_run() && link.link().peer() == kOperator;
+  });
+}
+
 void TimeLinks::tend_disk(Instant now) {
   const bool is_saved = on_disk_ && on_disk_->run == run_.timed().id;
   if (!run_.kept_clock()) {

@@ -25,6 +25,8 @@ class TimeLinks {
 
   // The operator, the other tower or a member is in this node's run, on a link made since then.
   bool is_run_shared(Instant since) const;
+  // The operator of this node's run is linked.
+  bool has_operator() const;
 
   // Of the last run whose time this tower knew, in this process or an earlier one.
   const std::optional<SavedClock>& last_clock() const { return on_disk_; }

@@ -50,6 +50,8 @@ struct RunOnAir {
   std::string name;
   std::uint32_t segment = 0;
   std::uint32_t segments = 0;
+  std::uint32_t segment_ms = 0;
+  std::string owner;
 };
 
 struct RoleStatus {
@@ -74,8 +76,10 @@ struct RoleStatus {
   std::string trouble;
   // Its only trouble is that it does not hear a tower, if it is a host, or else enough members.
   bool is_deaf = false;
-  // Once it knows that its run is on air. A member's or host's serves only to date a `stop`.
+  // Once it knows that its run is on air. A member's or host's serves while no tower can say.
   std::optional<RunOnAir> run_on_air;
+  // A tower's: its run has yet to begin, and its operator is there to begin it.
+  std::optional<RunOnAir> run_to_come;
   // A tower's: its run is blank, so the one before was stopped.
   bool stopped = false;
   // A member's: the run that it knows to be past its last block.

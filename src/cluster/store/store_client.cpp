@@ -62,6 +62,11 @@ std::uint64_t last_number_in(const std::string& key) {
   return std::stoull(key.substr(key.rfind('/') + 1));
 }
 
+// Of runs' records.
+std::uint64_t last_serial_in(const Records& records) {
+  return records.empty() ? 0 : last_number_in(records.rbegin()->first);
+}
+
 // Deleting nothing makes it a write, so the answer is not stale.
 Transaction fresh_read(KeyRange range) {
   return {.deletes = {only(run_key(0))}, .reads = {std::move(range)}};
@@ -119,8 +124,8 @@ StoreClient::StoreClient(const Layout& layout, const Keys& keys, const Network* 
   for (const Node& member : layout.with_role(RoleKind::kStore)) members_.emplace_back(member, keys);
 }
 
-RunSettings StoreClient::begin_run(RunSettings settings, Duration limit,
-                                   std::uint64_t known_serial) {
+RunSettings StoreClient::begin_run(RunSettings settings, Duration limit, std::uint64_t known_serial,
+                                   std::optional<std::uint64_t> last) {
   for (std::uint64_t refused = known_serial;; refused = settings.serial) {
     const Records records = transact_durably(fresh_read(run_keys()), limit);
     const std::vector<KeptRun> runs = runs_in(records);
@@ -128,9 +133,14 @@ RunSettings StoreClient::begin_run(RunSettings settings, Duration limit,
       settings.serial = runs.back().serial;
       return settings;
     }
+    if (last && last_serial_in(records) > *last) throw RunOvertaken();
     settings.serial = serial_after(std::max(refused, highest_serial(limit)));
-    if (publish(settings, limit)) return settings;
+    if (publish(settings, last.value_or(settings.serial), limit)) return settings;
   }
+}
+
+std::uint64_t StoreClient::last_serial(Duration limit) {
+  return last_serial_in(transact_durably(fresh_read(run_keys()), limit));
 }
 
 std::uint64_t StoreClient::highest_serial(Duration limit) {
@@ -144,9 +154,9 @@ std::uint64_t StoreClient::highest_serial(Duration limit) {
   return highest;
 }
 
-bool StoreClient::publish(const RunSettings& settings, Duration limit) {
+bool StoreClient::publish(const RunSettings& settings, std::uint64_t last, Duration limit) {
   const auto stored = [&](const std::string& key, const std::string& value) {
-    return create(settings.serial, {{key, value}}, limit) == Records{{key, value}};
+    return create(last, {{key, value}}, limit) == Records{{key, value}};
   };
   const std::string text = serialize(settings);
   RunHeader run{.id = settings.id, .blank = settings.blank, .release = LAYERCAST_VERSION};
@@ -154,7 +164,8 @@ bool StoreClient::publish(const RunSettings& settings, Duration limit) {
     const std::string_view piece = std::string_view(text).substr(offset, kPieceBytes);
     if (!stored(piece_key(settings.serial, run.pieces++), compress(piece))) return false;
   }
-  transact({.puts = {{kBegunKey, std::to_string(settings.serial)}}}, BootClock::now() + limit);
+  transact({.absent = {runs_after(last)}, .puts = {{kBegunKey, std::to_string(settings.serial)}}},
+           BootClock::now() + limit);
   return stored(run_key(settings.serial), serialize(run));
 }
 

@@ -32,6 +32,11 @@ struct StoreUnreachable : MachineFailure {
   using MachineFailure::MachineFailure;
 };
 
+// Another run was stored first.
+struct RunOvertaken : MachineFailure {
+  RunOvertaken() : MachineFailure("another run has begun meanwhile") {}
+};
+
 struct KeptRun {
   RunId id = 0;
   std::uint64_t serial = 0;
@@ -86,7 +91,12 @@ class StoreClient {
   // Makes this the cluster's run, in place of any earlier one. Returns it with its serial, which
   // is higher than any before it, but not by a fixed step. Earlier runs get no more plans.
   // It is also above `known_serial`, of a run that the store may have lost.
-  RunSettings begin_run(RunSettings settings, Duration limit, std::uint64_t known_serial = 0);
+  // Given what last_serial() said, it throws RunOvertaken if a run has been stored since. Of those
+  // that race with the same `last`, one alone is stored.
+  RunSettings begin_run(RunSettings settings, Duration limit, std::uint64_t known_serial = 0,
+                        std::optional<std::uint64_t> last = {});
+  // That of the latest stored run, or 0. Never stale.
+  std::uint64_t last_serial(Duration limit);
 
   RunNews news_for(std::uint64_t known_serial, Duration limit);
   // The cluster's run, if its serial is above `known_serial`.
@@ -164,7 +174,8 @@ class StoreClient {
                  const KeyRange& marks = no_marks());
   // Also of starts that failed, and of runs that were erased.
   std::uint64_t highest_serial(Duration limit);
-  bool publish(const RunSettings& settings, Duration limit);
+  // Unless a run above `last` is stored.
+  bool publish(const RunSettings& settings, std::uint64_t last, Duration limit);
 
   // Turns to the next member if this one holds up write after write.
   void note_write(Duration took, Duration sending);

@@ -60,6 +60,9 @@ class Tower : public Role {
                       .on_air = run_.under_way(now) || is_finding_the_time(now),
                       .run_on_air = run_.on_air(now),
                       .stopped = run_.fixed() && run_.fixed()->settings.blank};
+    if (run_.fixed() && !run_.clock() && time_links_.has_operator()) {
+      status.run_to_come = run_.fixed()->at_segment(0);
+    }
     if (now - watcher_.heard_at() >= kLinkTimeout) {
       status.trouble = "it does not hear the store";
     } else if (!ledgers_.reaches_a_majority()) {

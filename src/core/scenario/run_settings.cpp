@@ -350,6 +350,7 @@ RunSettings read_settings(const Setting& document) {
   read_deal(document, settings);
   settings.sharing = read_sharing(document["sharing"], settings.hosts);
   settings.blank = document["blank"] && document["blank"].flag();
+  if (document["owner"]) settings.owner = document["owner"].text();
   settings.keeps_unjudged_groups =
       !document["keeps_unjudged_groups"] || document["keeps_unjudged_groups"].flag();
   settings.has_head_start = document["has_head_start"] && document["has_head_start"].flag();
@@ -395,6 +396,7 @@ std::string serialize(const RunSettings& settings) {
   if (!settings.left_out.empty()) document["left_out"] = settings.left_out;
   if (!settings.sharing.empty()) document["sharing"] = settings.sharing;
   if (settings.blank) document["blank"] = true;
+  if (!settings.owner.empty()) document["owner"] = settings.owner;
   // A file's name need not be UTF-8.
   return document.dump(-1, ' ', false, Json::error_handler_t::replace);
 }

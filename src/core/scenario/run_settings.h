@@ -39,6 +39,8 @@ struct RunSettings {
   std::vector<std::uint32_t> sharing;
   // It is begun only to take the air from the run before, and is never aired or fetched.
   bool blank = false;
+  // Who began it on a cluster, as that operator's machine names them.
+  std::string owner;
 
   PhoneAssignment assignment() const {
     return {scenario.phones(), hosts, receivers_per_host, deal};

@@ -109,7 +109,7 @@ def test_also_if_a_host_is_killed_again_while_it_follows_that_tower():
     cluster = small_cluster(1, DATA / "one-group.toml", supervised=False).start()
     cluster.run("first", "--segments=60").on_air().at(0.5)
     cluster.kill("tower-2")
-    run = cluster.run("second", "--segments=9", "--wait=5").on_air()
+    run = cluster.run("second", "--replace", "--segments=9", "--wait=5").on_air()
     run.at(2.5)
     cluster.kill()
     cluster.start("tower-2", "host-1")
@@ -393,7 +393,7 @@ def test_a_replaced_run_has_no_rows_that_never_aired():
     # No run is replaced for a host that is known to be dead. So it dies while the store takes the
     # next.
     stall.touch()
-    second = cluster.run("second", "--segments=1", "--wait=30", "--force")
+    second = cluster.run("second", "--replace", "--segments=1", "--wait=30", "--force")
     need(wait_for(lambda: "Taking the air" in second.said, 30), "the second run did not get so far")
     cluster.kill("host-1")
     stall.unlink()

@@ -99,7 +99,7 @@ def test_a_host_that_dies_just_after_the_trial_leaves_one_run_on_air():
     cluster = small_cluster(1, FOUR_PHONES)
     cluster.start(*STORES, prefix=shim(SYNC_MS=300)).start().serving()
     cluster.run("old", "--segments=300").on_air().kill()
-    new = cluster.run("new", "--segments=300", "--wait=5")
+    new = cluster.run("new", "--replace", "--segments=300", "--wait=5")
     need(wait_for(lambda: "Taking the air" in new.said, 60, 0.002), f"no trial: {new.said}")
     cluster.kill("host-1")
     new.goes_on_air()

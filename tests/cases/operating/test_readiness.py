@@ -28,7 +28,7 @@ def await_metric(cluster, names, ready):
 def refuse_beside(live, cluster):
     if not wait_for(lambda: status_of(cluster) == 4, 20, 0.5):
         finish(BUG, "status finds nothing wrong")
-    new = cluster.run("new", "--segments=1", "--wait=3")
+    new = cluster.run("new", "--replace", "--segments=1", "--wait=3")
     if not new.refused() or "stays on air" not in new.said or live.status is not None:
         finish(BUG, f"the old run exits {live.status}, and the new one said: {new.said}")
 
@@ -58,7 +58,7 @@ def test_full_collectors_keep_a_new_run_out_until_they_have_room():
         refuse_beside(live, cluster)
         for disk in disks:
             (disk / "ballast").unlink()
-        later = cluster.run("later", "--segments=1")
+        later = cluster.run("later", "--replace", "--segments=1")
         conclude(later.goes_on_air(), f"once there was room: {later.said}")
 
 

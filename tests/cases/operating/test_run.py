@@ -66,7 +66,7 @@ def test_the_next_run_lifts_an_interrupted_runs_faults():
     first.at(3)
     first.process.send_signal(signal.SIGINT)
     need(first.finish(30).status == 1, f"the first run did not end: {first.verdict}")
-    second = cluster.run("second", "--wait=20").finish(50)
+    second = cluster.run("second", "--replace", "--wait=20").finish(50)
     conclude(second.status == 0, f"the next run: {second.verdict}")
 
 
@@ -232,7 +232,7 @@ def test_a_replaced_runs_faults_end_with_it():
         cluster.start()
         cluster.serving()
         first = cluster.run("first", "--segments=600", scenario=scenario).on_air()
-        second = cluster.run("second", "--segments=20").finish(90)
+        second = cluster.run("second", "--replace", "--segments=20").finish(90)
         need(second.status in (0, 1), f"the second run failed: {second.verdict}")
         off_air = second.json["causes"].get("off_air", 0)
         figure = (
@@ -313,7 +313,7 @@ def test_a_run_that_cannot_start_leaves_the_one_on_air_alone():
 
     def attempts(cluster):
         """Each with the words that its refusal must have."""
-        yield cluster.run("unseen", "--segments=1", scenario=WITH_VIDEO), "0-1.bin"
+        yield cluster.run("unseen", "--replace", "--segments=1", scenario=WITH_VIDEO), "0-1.bin"
 
         crowd = [
             "--phones=8000",
@@ -321,16 +321,16 @@ def test_a_run_that_cannot_start_leaves_the_one_on_air_alone():
             "--set=segment_ms=20",
             "--best-effort",
         ]
-        yield cluster.run("crowd", *crowd), "can restart only"
+        yield cluster.run("crowd", "--replace", *crowd), "can restart only"
 
         with contextlib.suppress(OSError), (VOLUME / "ballast").open("wb", buffering=0) as ballast:
             while True:
                 ballast.write(bytes(4096))
-        yield cluster.run("full"), "host-2: "
+        yield cluster.run("full", "--replace"), "host-2: "
         (VOLUME / "ballast").unlink()
 
         cluster.kill("host-2")
-        yield cluster.run("dead", "--wait=2"), "out of reach"
+        yield cluster.run("dead", "--replace", "--wait=2"), "out of reach"
 
     def trial(cluster):
         cluster.start(*TOWERS, prefix=WITHOUT_VIDEO).start("host-2", data=VOLUME / "data")
@@ -343,7 +343,9 @@ def test_a_run_that_cannot_start_leaves_the_one_on_air_alone():
                 return False, f"the run on air was ended by one that said: {attempt.verdict}"
             if cluster.log("collector-3").count("] started") > 1:
                 return False, f"its fault was lifted by a run that said: {attempt.verdict}"
-        sound = cluster.start("host-2", data=VOLUME / "data").run("sound", "--segments=1")
+        sound = cluster.start("host-2", data=VOLUME / "data").run(
+            "sound", "--replace", "--segments=1"
+        )
         return sound.goes_on_air(), f"four runs left it on air. The fifth said: {sound.said}"
 
     enter_namespaces()
@@ -368,7 +370,7 @@ def test_a_refused_run_lifts_no_fault_of_a_live_one():
     need(len(towers) == len(TOWERS), "a tower was never heard")
 
     def attempt(name, cause):
-        run = cluster.run(name, "--wait=2")
+        run = cluster.run(name, "--replace", "--wait=2")
         if not run.refused() or cause not in run.verdict:
             finish(BUG, f"no refusal for {cause}: {run.verdict}")
         if not all("(stopped)" in tower.read_text() for tower in towers):
@@ -378,7 +380,7 @@ def test_a_refused_run_lifts_no_fault_of_a_live_one():
     attempt("hindered", "host-2 is out of reach")
     cluster.start("host-2")
     attempt("sound", "another `run` has struck tower-1")
-    waiting = cluster.run("waiting", "--segments=1", "--wait=20")
+    waiting = cluster.run("waiting", "--replace", "--segments=1", "--wait=20")
     time.sleep(1.5)
     live.kill()
     conclude(waiting.goes_on_air(), f"once the first operator had gone: {waiting.said}")
@@ -393,7 +395,7 @@ def conclude_that_a_refusal_wakes_nobody(struck):
     need(wait_for(lambda: "(stopped)" in status.read_text(), 10), f"no fault struck: {first.said}")
     first.kill()
     cluster.kill("store-1", "store-2")
-    second = cluster.run("second", "--wait=4")
+    second = cluster.run("second", "--replace", "--wait=4")
     need(second.refused() and "the store" in second.verdict, f"no refusal: {second.verdict}")
     is_paused = "(stopped)" in status.read_text()
     conclude(is_paused, f"{struck} is {'still paused' if is_paused else 'awake'}")
@@ -437,7 +439,7 @@ def test_a_run_whose_faults_another_lifted_is_not_kept():
     write_video()
     cluster = Cluster(2, FOUR_PHONES).start(*TOWERS, prefix=WITHOUT_VIDEO).start().serving()
     first, paused = abandon_while_paused(cluster, TOWERS, "--segments=12", "--set=promise=0.5")
-    second = cluster.run("second", "--segments=1", scenario=WITH_VIDEO)
+    second = cluster.run("second", "--replace", "--segments=1", scenario=WITH_VIDEO)
     need(second.refused() and "0-1.bin" in second.verdict, f"no refusal: {second.verdict}")
     need(not paused(), "a tower was not woken")
     woken_on_air = time.monotonic() < first.zero + 12
@@ -477,5 +479,5 @@ def test_the_next_run_lifts_faults_that_keep_the_store_and_the_collectors_down()
     """The members' faults wait for collectors that are struck themselves."""
     cluster = Cluster(2, FOUR_PHONES).start().serving()
     abandon_while_paused(cluster, [*STORES[:2], *COLLECTORS], "--segments=600")
-    second = cluster.run("second", "--segments=1", "--wait=30")
+    second = cluster.run("second", "--replace", "--segments=1", "--wait=30")
     conclude(second.goes_on_air(), f"the next run: {second.said}")

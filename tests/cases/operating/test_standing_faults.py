@@ -138,7 +138,8 @@ class Crossing:
         self.cluster.start().signal(signal.SIGCONT, *self.names if self.cell.way == "hung" else ())
 
     def check_run(self):
-        new = self.cluster.run("new", "--segments=900", *[] if self.can_start else [IN_VAIN])
+        options = ["--segments=900", *([] if self.cell.phase == "over" else ["--replace"])]
+        new = self.cluster.run("new", *options, *[] if self.can_start else [IN_VAIN])
         expect(new.goes_on_air(120) == self.can_start, f"against status, run says: {new.said}")
         if self.can_start:
             soon(lambda: self.on_air() == run_id(new.out), "the new run is on air")

@@ -147,7 +147,7 @@ def test_hosts_that_the_next_run_wakes_account_for_their_whole_gap():
     else:
         run.at(6)
         run.kill()
-        cluster.run("next", "--segments=2").wait()
+        cluster.run("next", "--replace", "--segments=2").wait()
     cluster.fetch("drill", "--wait=3")
     segments = {row.segment for row in rows(run.out) if row.phone == 0}
     holes = sorted(set(range(max(segments, default=0))) - segments)

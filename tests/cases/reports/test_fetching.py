@@ -236,7 +236,7 @@ def test_a_fetched_run_on_air_can_be_replaced():
         for number in range(TRIES):
             fetch = cluster.fetch("long", "--wait=1")
             need("verdict" in fetch.json, fetch.said)
-            run = cluster.run(f"next-{number}", "--segments=1").finish()
+            run = cluster.run(f"next-{number}", "--replace", "--segments=1").finish()
             if run.status != 4:
                 return True, f"replaced after {number + 1} fetches"
             need("nobody has collected" in run.verdict, run.verdict)

@@ -289,7 +289,10 @@ def test_a_run_does_not_write_into_its_successors_folder():
         first.process.send_signal(signal.SIGSTOP)
         shutil.rmtree(TMP / "match")
         out = "other" if CONTROL else "match"
-        need(cluster.run(out, "--segments=3").finish().status in (0, 1), "the second run failed")
+        need(
+            cluster.run(out, "--replace", "--segments=3").finish().status in (0, 1),
+            "the second run failed",
+        )
         need(first.status is None, "the first had ended already")
         files = [TMP / out / name for name in ("log.json", "report.html")]
         before = [file.read_bytes() for file in files]

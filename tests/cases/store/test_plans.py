@@ -53,7 +53,7 @@ def test_a_replaced_plan_does_not_return_after_a_flipped_bit():
     change(cluster, JOINER, "UPDATE generation SET number = number - 1")
     die_after_writing(file, [*earlier[:410], (key, rival)])
     cluster.start(JOINER).serving().start()
-    need(cluster.run("second", "--segments=3").finish().status == 0, "no second run")
+    need(cluster.run("second", "--replace", "--segments=3").finish().status == 0, "no second run")
     cluster.kill()
 
     content = bytearray(log.read_bytes())

@@ -371,7 +371,7 @@ def test_a_lost_collector_locks_out_no_run():
         100
     ).kill()
     cluster.fetch("long", "--wait=1")
-    cluster.run("second", "--segments=1").result()
+    cluster.run("second", "--replace", "--segments=1").result()
     cluster.kill("collector-3")
     fetch = cluster.fetch("long", "--wait=1")
     need("verdict" in fetch.json, fetch.said)

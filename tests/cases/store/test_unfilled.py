@@ -21,5 +21,5 @@ def test_two_members_air_a_run_just_after_a_rebuild():
         plant_sealed(cluster, member, older)
     cluster.start().serving().kill("store-3")
     is_ready = wait_for(lambda: call("status", cluster.path).returncode == 0, 20)
-    run = cluster.run("next", "--segments=1", "--wait=10")
+    run = cluster.run("next", "--replace", "--segments=1", "--wait=10")
     conclude(run.goes_on_air() and is_ready, f"`status` says ready: {is_ready}; {run.said}")

@@ -53,6 +53,22 @@ TEST_F(StoreClientTest, TheFirstProposalIsThePlan) {
   EXPECT_THAT(page({9, 99}), ElementsAre(proposal(9, 1), proposal(10, 2)));
 }
 
+TEST_F(StoreClientTest, OneRunAloneBeginsRightAfterAnother) {
+  const auto last_serial = [&] {
+    return store.await([&] { return client.last_serial(kPatience); });
+  };
+  const auto begin_after = [&](RunId id, std::uint64_t last) {
+    return store.await(
+        [&] { return client.begin_run(settings_of(id), kPatience, 0, last).serial; });
+  };
+  EXPECT_EQ(last_serial(), 0);
+  const std::uint64_t first = begin_after(1, 0);
+  EXPECT_EQ(begin_after(1, 0), first);
+  EXPECT_THROW(begin_after(2, 0), RunOvertaken);
+  EXPECT_EQ(last_serial(), first);
+  EXPECT_GT(begin_after(2, first), first);
+}
+
 TEST_F(StoreClientTest, PlansThatAreCommittedTogetherReplaceNone) {
   const auto together = [&](Range segments, std::uint64_t seed) {
     std::vector<Plan> plans;

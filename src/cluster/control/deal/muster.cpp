@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/control/run/air_holder.h"
 #include "cluster/control/run/waiting.h"
 #include "cluster/control/supervisor/supervisor.h"
 #include "results/format/compression.h"
@@ -44,6 +45,8 @@ class Muster {
       poll_until(
           loop_, stop_, [this] { return time_towers(); }, BootClock::now() + options_.patience);
       return mustered(states);
+    } catch (const AirTaken&) {
+      throw;
     } catch (const MachineFailure&) {
       if (const NodeState* tower = tower_on_air(monitor_.nodes())) {
         options_.announce(fmt::format("Run {:016x} stays on air.", tower->status.run));
@@ -83,6 +86,7 @@ class Muster {
     const std::size_t all = monitor_.nodes().size();
     Readiness state;
     const auto enough = [&] {
+      refuse_taken_air(monitor_.nodes(), supervisors_, options_);
       state = readiness(states(), draft_.id, options_.spare_hosts);
       options_.progress(awaiting(task, state), state.ready, all);
       if (!state.obstacle.empty()) throw MachineFailure(state.obstacle);

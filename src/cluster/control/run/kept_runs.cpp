@@ -89,9 +89,9 @@ std::vector<Deletion> strays(StoreClient& store, std::span<const KeptRun> listed
 }  // namespace
 
 std::uint64_t begin_run(StoreClient& store, const RunSettings& settings, Duration limit,
-                        std::uint64_t known_serial) {
+                        std::uint64_t known_serial, std::optional<std::uint64_t> last) {
   refuse_if_crowded(store.runs(limit));
-  const std::uint64_t serial = store.begin_run(settings, limit, known_serial).serial;
+  const std::uint64_t serial = store.begin_run(settings, limit, known_serial, last).serial;
   try {
     // Only now can the earlier runs gain no more plans.
     std::vector<KeptRun> earlier = store.runs(limit);

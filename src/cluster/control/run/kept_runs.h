@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -39,8 +40,8 @@ std::vector<Deletion> spent(std::vector<KeptRun> runs);
 void refuse_if_crowded(std::span<const KeptRun> runs);
 
 // Makes this the cluster's run, unless that is refused, and deletes what is spent. It blocks.
-// Returns the run's serial, which is above `known_serial`.
+// Returns the run's serial, which is above `known_serial`. `last` is as in StoreClient::begin_run.
 std::uint64_t begin_run(StoreClient& store, const RunSettings& settings, Duration limit,
-                        std::uint64_t known_serial = 0);
+                        std::uint64_t known_serial = 0, std::optional<std::uint64_t> last = {});
 
 }  // namespace layercast::inline control

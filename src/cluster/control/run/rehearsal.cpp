@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cluster/collector/roll_call.h"
+#include "cluster/control/run/air_holder.h"
 #include "cluster/control/run/air_watch.h"
 #include "cluster/control/run/collection.h"
 #include "cluster/control/run/drill.h"
@@ -95,6 +96,7 @@ class Rehearsal {
   // Makes this the run of a cluster that may have another on air, and waits for the nodes. The
   // store's taking it ends the other, so the nodes try this one first.
   void take_the_air() {
+    looks_for_others_ = true;
     const auto has_news_of_a_tower = [this] {
       refuse_obstacles();
       return std::ranges::any_of(monitor_.nodes(), [this](const NodeState& state) {
@@ -103,8 +105,10 @@ class Rehearsal {
       });
     };
     if (!await(has_news_of_a_tower, BootClock::now() + options_.patience)) refuse_unready(nodes());
+    if (!options_.replace) await_free_air(0);
     // The other run's faults may be all that is in the way. They stay until the rest have passed.
     pass_trial();
+    if (!options_.replace) refuse_to_lift_faults();
     wake_the_store();
     ask_store([&](StoreClient& store) {
       store.newer_run(std::numeric_limits<std::uint64_t>::max(), options_.patience);
@@ -113,10 +117,11 @@ class Rehearsal {
     const std::uint64_t known_serial = serial_at_towers();
     const std::optional<RunId> replaced = pass_trial();
     monitor_.withdraw_trial();
-    if (replaced && *replaced != kUnknownRun) {
+    if (options_.replace && replaced && *replaced != kUnknownRun) {
       options_.announce(fmt::format("Taking the air from run {:016x}.", *replaced));
     }
-    supervisors_->claim(publish_settings(known_serial));
+    options_.replace ? publish_settings(known_serial) : publish_unless_taken(known_serial);
+    supervisors_->claim(*serial_);
     await_nodes();
     if (!replaced) refuse_crowded_hosts(monitor_.nodes());
   }
@@ -141,15 +146,30 @@ class Rehearsal {
     return serial;
   }
 
-  // The patience is for each piece, so large settings take as long as the link needs. Returns the
-  // run's serial.
-  std::uint64_t publish_settings(std::uint64_t known_serial = 0) {
-    std::uint64_t serial = 0;
+  // The patience is for each piece, so large settings take as long as the link needs. The run then
+  // has its serial, unless another has been stored since the `last`.
+  void publish_settings(std::uint64_t known_serial = 0, std::optional<std::uint64_t> last = {}) {
+    looks_for_others_ = false;
+    std::optional<std::uint64_t> serial;
     ask_store([&](StoreClient& store) {
-      serial = begin_run(store, run_.settings(), options_.patience, known_serial);
+      try {
+        serial = begin_run(store, run_.settings(), options_.patience, known_serial, last);
+      } catch (const RunOvertaken&) {
+      }
     });
     serial_ = serial;
-    return serial;
+  }
+
+  // The store takes this run only right after one that the towers have shown to be off air. So of
+  // two that race, the second finds the first.
+  void publish_unless_taken(std::uint64_t known_serial) {
+    while (!serial_) {
+      std::uint64_t last = 0;
+      ask_store([&](StoreClient& store) { last = store.last_serial(options_.patience); });
+      looks_for_others_ = true;
+      await_free_air(last);
+      publish_settings(known_serial, last);
+    }
   }
 
   void await_nodes() {
@@ -239,11 +259,35 @@ class Rehearsal {
 
   bool await(const std::function<bool()>& done, Instant limit) {
     const auto done_or_replaced = [&] {
+      if (looks_for_others_) refuse_taken_air(monitor_.nodes(), *supervisors_, options_);
       if (done()) return true;
       refuse_if_replaced();
       return false;
     };
     return poll_until(loop_, stop_, done_or_replaced, limit);
+  }
+
+  // Until a tower has taken the run with this serial, and none is still finding its run's time. A
+  // run that no tower takes within the limit is one that they cannot read.
+  void await_free_air(std::uint64_t serial) {
+    const auto can_tell = [&] {
+      std::uint64_t highest = 0;
+      for (const NodeState& state : monitor_.nodes()) {
+        if (!state.reachable) continue;
+        if (state.status.on_air && !state.status.run_on_air) return false;
+        highest = std::max({highest, state.status.serial, state.status.highest_serial});
+      }
+      return highest >= serial;
+    };
+    await(can_tell, BootClock::now() + 2 * kLinkTimeout);
+  }
+
+  // A run's faults may hold every node that could speak of it. Their supervisors know its end.
+  void refuse_to_lift_faults() const {
+    const auto striking = supervisors_->striking_run();
+    if (!striking || towers_know_better(monitor_.nodes(), striking->first)) return;
+    throw refusal_for({striking->first, {.segments = striking->second, .segment_ms = 1000}},
+                      std::chrono::system_clock::now());
   }
 
   // Its own faults may keep its towers from saying so.
@@ -275,6 +319,8 @@ class Rehearsal {
       if (!another_may_be_on_air()) return std::nullopt;
       if (!state.enough) refuse_unready(state);
       refuse_crowded_hosts(prospects());
+    } catch (const AirTaken&) {
+      throw;
     } catch (const MachineFailure&) {
       if (other != kUnknownRun) options_.announce(fmt::format("Run {:016x} stays on air.", other));
       throw;
@@ -427,6 +473,7 @@ class Rehearsal {
   std::optional<Drill> drill_;  // Once the start is fixed.
   Copy copy_;
   std::optional<std::uint64_t> serial_;  // Once the store has the run.
+  bool looks_for_others_ = false;        // Until the towers may hold this run itself.
   bool replaced_ = false;
   bool stopped_ = false;  // What replaced it is blank.
   std::optional<Instant> start_;

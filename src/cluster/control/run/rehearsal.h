@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -27,6 +28,10 @@ struct RehearsalOptions {
   CpuSplit cpu_split;
   // For a run on a cluster: how many of its hosts may be left out.
   std::uint32_t spare_hosts = 0;
+  // Whether it may end another run. If not, it throws AirTaken.
+  bool replace = false;
+  // This operator's earlier attempts, which it gave up before air time.
+  std::set<RunId> given_up;
 };
 
 // Hosts with phones did not get ready, but the run could do without them. It never went on air.

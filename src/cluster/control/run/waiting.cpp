@@ -1,5 +1,7 @@
 #include "cluster/control/run/waiting.h"
 
+#include "cluster/control/run/air_holder.h"
+
 namespace layercast::inline control {
 
 bool poll_until(Loop& loop, const StopRequest& stop, const std::function<bool()>& done,
@@ -10,6 +12,15 @@ bool poll_until(Loop& loop, const StopRequest& stop, const std::function<bool()>
     loop.run_until([&] { return stop.made(); }, std::chrono::milliseconds(20));
   }
   return true;
+}
+
+void refuse_taken_air(std::span<const NodeState> nodes, const SupervisorLinks& supervisors,
+                      const RehearsalOptions& options) {
+  if (options.replace) return;
+  const auto was_struck = std::bind_front(&SupervisorLinks::was_struck, &supervisors);
+  if (const std::optional<AirHolder> holder = air_holder(nodes, was_struck, options.given_up)) {
+    throw refusal_for(*holder, std::chrono::system_clock::now());
+  }
 }
 
 bool Stragglers::are_given_up(const Readiness& state) {

@@ -60,6 +60,21 @@ wire::NodeStatus::TrialResult trial_message(const TrialResult& result) {
   return message;
 }
 
+wire::NodeStatus::RunOnAir run_message(const RunOnAir& run) {
+  wire::NodeStatus::RunOnAir message;
+  message.set_name(run.name);
+  message.set_segment(run.segment);
+  message.set_segments(run.segments);
+  message.set_segment_ms(run.segment_ms);
+  message.set_owner(run.owner);
+  return message;
+}
+
+RunOnAir run_in(const wire::NodeStatus::RunOnAir& message) {
+  return {message.name(), message.segment(), message.segments(), message.segment_ms(),
+          message.owner()};
+}
+
 void drop_what_other_roles_say(RoleKind role, wire::NodeStatus& status) {
   if (role != RoleKind::kTower) {
     status.clear_sent();
@@ -69,6 +84,7 @@ void drop_what_other_roles_say(RoleKind role, wire::NodeStatus& status) {
     status.clear_highest_serial();
     status.clear_on_air();
     status.clear_stopped();
+    status.clear_run_to_come();
   }
   if (role == RoleKind::kCollector) status.clear_run_on_air();
   if (role != RoleKind::kStore) status.clear_finished_run();
@@ -117,12 +133,8 @@ void StatusService::publish() {
   message.set_finished_run(status.finished_run);
   message.set_trouble(status.trouble);
   message.set_stopped(status.stopped);
-  if (status.run_on_air) {
-    wire::NodeStatus::RunOnAir& run = *message.mutable_run_on_air();
-    run.set_name(status.run_on_air->name);
-    run.set_segment(status.run_on_air->segment);
-    run.set_segments(status.run_on_air->segments);
-  }
+  if (status.run_on_air) *message.mutable_run_on_air() = run_message(*status.run_on_air);
+  if (status.run_to_come) *message.mutable_run_to_come() = run_message(*status.run_to_come);
   for (const Range range : status.airing.sent.ranges()) {
     wire::NodeStatus::Slots& slots = *message.add_sent();
     slots.set_begin(range.begin);
@@ -234,10 +246,8 @@ void StatusMonitor::hear(NodeState& state, std::string_view message) {
   now.status.trouble = heard.trouble();
   now.status.finished_run = heard.finished_run();
   now.status.stopped = heard.stopped();
-  if (heard.has_run_on_air()) {
-    const wire::NodeStatus::RunOnAir& run = heard.run_on_air();
-    now.status.run_on_air = RunOnAir{run.name(), run.segment(), run.segments()};
-  }
+  if (heard.has_run_on_air()) now.status.run_on_air = run_in(heard.run_on_air());
+  if (heard.has_run_to_come()) now.status.run_to_come = run_in(heard.run_to_come());
   now.trial = {heard.trial().run(), heard.trial().obstacle(), heard.trial().most_receivers()};
   if (heard.trial().has_speed()) now.trial.speed = speed_in(heard.trial().speed());
   if (heard.has_resources()) now.resources = resources_in(heard.resources());

@@ -131,6 +131,9 @@ void FaultOrders::tell_state() {
   state.set_is_held(node_.is_struck() && is_there(owner_));
   state.set_is_stopped(is_stopped_);
   state.set_run(recorder_.run());
+  if (const Instant now = BootClock::now(); node_.is_struck() && now < last_deadline_) {
+    state.set_seconds_on_air(std::chrono::ceil<std::chrono::seconds>(last_deadline_ - now).count());
+  }
   for (const FaultRecord& record : recorder_.records()) {
     wire::SupervisorState::Fault& fault = *state.add_faults();
     fault.set_index(record.index);

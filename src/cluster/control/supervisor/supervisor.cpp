@@ -172,7 +172,8 @@ SupervisorLinks::SupervisorLinks(Network& network, const Layout& layout) {
 void SupervisorLinks::hear(Supervisor& supervisor, std::string_view message) {
   wire::SupervisorState state;
   if (!state.ParseFromArray(message.data(), message.size())) return;
-  supervisor.state = {state.serial(), state.is_struck(), state.is_held(), state.is_stopped()};
+  supervisor.state = {state.serial(),     state.is_struck(), state.is_held(),
+                      state.is_stopped(), state.run(),       state.seconds_on_air()};
   if (state.is_struck()) struck_.insert(supervisor.link->peer());
   if (!recorded_ || state.run() != run_) return;
   for (const wire::SupervisorState::Fault& fault : state.faults()) {
@@ -188,6 +189,14 @@ std::size_t SupervisorLinks::unheard() const {
 bool SupervisorLinks::is_held(const Node& node) const {
   const std::optional<State>& state = supervisors_.at(node.name()).state;
   return state && state->is_held;
+}
+
+std::optional<std::pair<RunId, std::uint32_t>> SupervisorLinks::striking_run() const {
+  for (const auto& [name, one] : supervisors_) {
+    if (one.state && one.state->seconds_on_air > 0)
+      return std::pair(one.state->run, one.state->seconds_on_air);
+  }
+  return std::nullopt;
 }
 
 bool SupervisorLinks::is_stopped() const {

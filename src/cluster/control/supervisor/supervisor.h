@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "cluster/control/supervisor/node_process.h"
 #include "core/base/error.h"
@@ -55,6 +56,8 @@ class SupervisorLinks {
   bool is_struck(const Node& node) const { return !serial_ && was_struck(node); }
   // Whether a fault holds it whose operator is still there.
   bool is_held(const Node& node) const;
+  // A run whose fault holds a node and whose time is not up, with the seconds that it has left.
+  std::optional<std::pair<RunId, std::uint32_t>> striking_run() const;
   // How many are not within reach.
   std::size_t unheard() const;
 
@@ -80,6 +83,8 @@ class SupervisorLinks {
     bool is_struck;
     bool is_held;
     bool is_stopped;
+    RunId run;
+    std::uint32_t seconds_on_air;
   };
   struct Supervisor {
     RoleKind role = RoleKind::kHost;

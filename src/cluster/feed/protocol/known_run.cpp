@@ -13,6 +13,11 @@ FixedRun::FixedRun(RunSettings given, std::string signed_text)
       settings_text(std::move(signed_text)),
       schedule(settings.scenario) {}
 
+RunOnAir FixedRun::at_segment(std::uint32_t segment) const {
+  const Scenario& scenario = settings.scenario;
+  return {scenario.name, segment, scenario.segments, scenario.segment_ms, settings.owner};
+}
+
 KnownRun::KnownRun(const NodeContext& context, Handlers handlers)
     : layout_(context.layout),
       is_tower_(context.self.role == RoleKind::kTower),
@@ -41,9 +46,7 @@ bool KnownRun::under_way(Instant now) const {
 
 std::optional<RunOnAir> KnownRun::on_air(Instant now) const {
   if (!under_way(now)) return std::nullopt;
-  const Scenario& scenario = fixed_->settings.scenario;
-  return RunOnAir{scenario.name, fixed_->schedule.segment_of(oldest_useful(now)),
-                  scenario.segments};
+  return fixed_->at_segment(fixed_->schedule.segment_of(oldest_useful(now)));
 }
 
 bool KnownRun::needs_seconding(Instant now) const {

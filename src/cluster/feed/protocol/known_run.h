@@ -25,6 +25,8 @@ namespace layercast::inline feed {
 struct FixedRun {
   FixedRun(RunSettings given, std::string signed_text);
 
+  RunOnAir at_segment(std::uint32_t segment) const;
+
   RunSettings settings;
   std::string settings_text;  // Signed by a tower.
   FeedSchedule schedule;
