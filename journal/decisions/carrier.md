@@ -44,7 +44,7 @@ A run stores the modes and the air that the standard gave, and not its name. A b
 
 ## Fixed bearers
 
-Only the last option was built.
+Only the last option was built. It now gives the modes of the smallest budget, and a plan [has its own](bearers-for-the-budget.md).
 
 | Option | For | Against |
 |---|---|---|

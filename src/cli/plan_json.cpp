@@ -177,6 +177,8 @@ void print_plan_json(const PlanReport& report) {
   for (std::size_t layer = 0; layer < report.seat_shares.size(); ++layer)
     json["layers"][layer]["seat_share"] = report.seat_shares[layer];
   json.update(carrier_json(scenario, assessment.min_budget));
+  for (const std::uint8_t mode : assessment.min_budget_modes)
+    json["min_budget_modes"].push_back(scenario.modes[mode].name);
   if (!report.comparison.empty()) json["compare"] = rivals_json(scenario, report.comparison);
   for (const Comparison& row : report.comparison) {
     if (row.name == (scenario.video.has_only_renditions() ? "layered" : "simulcast"))

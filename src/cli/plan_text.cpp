@@ -59,6 +59,24 @@ std::string carrier_text(const Scenario& scenario, std::uint32_t slots) {
                      share_text(scenario.carrier_share(slots)));
 }
 
+// Nothing unless the plan sends a promised layer in another mode than the smallest budget does.
+std::string leanest_modes_text(const Scenario& scenario, const Assessment& assessment) {
+  std::vector<std::string> others;
+  for (std::size_t layer = 0; const std::uint8_t mode : assessment.min_budget_modes) {
+    const auto needs_it = [&](const Group& group) {
+      return group.target_layer > 0 && layer < scenario.target_in_plan(group) &&
+             layer >= scenario.ladder_of(group).first_needed_for(group.target_layer);
+    };
+    if (mode != scenario.coding.modes[layer] && std::ranges::any_of(scenario.groups, needs_it))
+      others.push_back(fmt::format("layer {} in {}", layer_label(scenario.video, layer),
+                                   scenario.modes[mode].name));
+    ++layer;
+  }
+  if (others.empty() || !assessment.min_budget) return "";
+  return fmt::format("The smallest budget sends {}. For that plan, add --set budget={}.\n",
+                     fmt::join(others, ", "), *assessment.min_budget);
+}
+
 std::string needs_text(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
   const Assessment& assessment = report.assessment;
@@ -77,7 +95,7 @@ std::string needs_text(const PlanReport& report) {
                      aim_text(scenario), assessment.limiting_group,
                      slots_text(assessment.min_budget_at_promise),
                      exact_percent(scenario.promise)) +
-         peak;
+         peak + leanest_modes_text(scenario, assessment);
 }
 
 // Whether the mode can carry every layer that the group needs.

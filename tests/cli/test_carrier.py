@@ -208,7 +208,7 @@ def test_the_margin_of_a_sample_under_drift_leaves_room_for_a_further_layer(
 ) -> None:
     """S342"""
     file = write_scenario(tmp_path, DRIFT.replace("[11, 30]", "[10, 30]"))
-    assert layercast.json("plan", file)["mean_kbps"] > 600
+    assert layercast.json("plan", file, "--set", "overhead_bytes=92")["mean_kbps"] > 600
 
 
 def test_fixed_bearers_cost_steady_video_no_slot(layercast: Program, tmp_path: Path) -> None:
@@ -236,8 +236,10 @@ def test_a_sweep_simulates_on_the_bearers_that_it_planned(
     options = ("--vary", "carrier.subframes=5,6", "--simulate", "--out", tmp_path / "out")
     points = layercast.json("sweep", write_scenario(tmp_path, LTE), *deaf, *options)["points"]
     assert [point["budget"] for point in points] == [500, 600]
-    for point in points:
-        assert [layer["mode"] for layer in point["layers"]] == ["mcs-9", "mcs-20"]
+    for number, point in enumerate(points, 1):
+        assert [layer["mode"] for layer in point["layers"]] == ["mcs-9", "mcs-9"]
+        stored = json.loads((tmp_path / "out/points" / str(number) / "run.json").read_text())
+        assert stored["scenario"]["coding"]["mode"] == ["mcs-9", "mcs-9"]
         assert point["mhz"] == pytest.approx(point["min_budget"] / 100)
         assert point["verdict"] == "kept"
 

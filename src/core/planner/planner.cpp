@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "core/base/parallel.h"
 #include "core/coding/encoder.h"
 #include "core/planner/evaluation/event_edge.h"
 #include "core/planner/report/prediction.h"
+#include "core/planner/run/bearers_for_budget.h"
 #include "core/planner/run/event_timeline.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/video/cap_choice.h"
@@ -48,19 +50,52 @@ Plan plan_with(const Planner& planner, RunId run, std::uint32_t segment,
 
 }  // namespace
 
-Planner::Planner(const Scenario& scenario, const Progress& progress) {
+Planner Planner::on_leanest_bearers(const Scenario& scenario, const Progress& progress) {
+  Planner planner;
   if (const std::optional<Scenario> settled = settled_for_events(scenario)) {
-    given_ = scenario;
-    join(*settled, "");
+    planner.given_ = scenario;
+    planner.join(*settled, "");
   } else {
-    memory_ = memory_under_cap(scenario, progress);
+    planner.memory_ = memory_under_cap(scenario, progress);
   }
+  return planner;
+}
+
+void Planner::choose_bearers(const Scenario& scenario, const auto& plan) {
+  const Planner leanest = *this;
+  *this = on_bearers_for_budget(leanest, [&](const BearerModes& modes) {
+    Scenario bound = scenario;
+    bound.coding.modes = modes;
+    return plan(bound);
+  });
+  if (memory_ == leanest.memory_) return;
+  given_ = leanest.given();
+  memory_->set_leanest_bearers(leanest.memory_);
+  for (std::size_t index = 0; index < event_plans_.size(); ++index)
+    event_plans_[index].planner->memory_->set_leanest_bearers(
+        leanest.event_plans_[index].planner->memory_);
+}
+
+Planner::Planner(const Scenario& scenario, const Progress& progress)
+    : Planner(on_leanest_bearers(scenario, progress)) {
+  if (!lacks_bearers(scenario)) return;
+  const auto searched = [&](Planner planner) {
+    const std::vector<Memory*> parts = planner.memories();
+    in_parallel(parts.size(), threads_for(scenario.budget),
+                [&](std::size_t part) { parts[part]->search(part == 0 ? progress : no_progress); });
+    return planner;
+  };
+  searched(*this);
+  choose_bearers(scenario,
+                 [&](const Scenario& bound) { return searched(Planner(bound, progress)); });
 }
 
 Planner::Planner(const Scenario& scenario, std::string_view hint) {
   const std::optional<Scenario> settled =
       scenario.spread_ms ? std::nullopt : settled_for_events(scenario);
   join(settled ? *settled : scenario, hint);
+  if (lacks_bearers(scenario))
+    choose_bearers(scenario, [](const Scenario& bound) { return Planner(bound, ""); });
 }
 
 void Planner::join(const Scenario& scenario, std::string_view hint) {
@@ -89,8 +124,6 @@ std::vector<Planner::Memory*> Planner::memories() const {
 }
 
 const Scenario& Planner::given() const { return given_ ? *given_ : memory_->given(); }
-
-Planner::~Planner() = default;
 
 const Scenario& Planner::scenario() const { return memory_->settled(); }
 

@@ -40,6 +40,9 @@
 //      the best effort, which has no certificate, unless a trace's luck gives it one. Such luck
 //      also lowers `min_budget`.                                          run/planner_memory.h
 //
+// Fixed bearers are first those of the smallest budget. The run is then planned again in the modes
+// that the tables expect to make most of its own budget.                 run/bearers_for_budget.h
+//
 // The segments that planned events touch are a run of their own, with a planner of its own, on the
 // channels of that time. All share one spread.                           run/event_timeline.h
 //
@@ -71,15 +74,17 @@ struct EventPlan : StruckSegments {
   std::shared_ptr<const Planner> planner;
 };
 
-// Several threads may use one planner at once. It chooses a cap at once, where one is wanted, and
-// searches for the rest when it is first asked.
+// Several threads may use one planner at once. It chooses a cap and fixed bearers at once, where
+// they are wanted, and searches for the rest when it is first asked.
 class Planner {
  public:
   explicit Planner(const Scenario& scenario, const Progress& progress = no_progress);
   // Joins a run that another planner has settled, and keeps the scenario's spread, edge and cap.
   // `hint` is empty, or the hint() of that planner. Throws BadInput otherwise.
   Planner(const Scenario& scenario, std::string_view hint);
-  ~Planner();
+  // Leaves fixed bearers in the modes of the smallest budget, for those who ask only about that.
+  static Planner on_leanest_bearers(const Scenario& scenario,
+                                    const Progress& progress = no_progress);
 
   // With the spread, the cap and the modes of fixed bearers settled. This is what a run stores.
   const Scenario& scenario() const;
@@ -105,11 +110,13 @@ class Planner {
   Memory& memory_for(std::uint32_t segment) const;
   // That one, and then each event plan's.
   std::vector<Memory*> memories() const;
-  // Before planned events settled any of it.
+  // Before planned events or a choice of bearers settled any of it.
   const Scenario& given() const;
 
  private:
+  Planner() = default;
   void join(const Scenario& scenario, std::string_view hint);
+  void choose_bearers(const Scenario& scenario, const auto& plan);
 
   std::shared_ptr<Memory> memory_;
   std::vector<EventPlan> event_plans_;

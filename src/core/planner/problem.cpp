@@ -160,9 +160,9 @@ const Problem& Problem::under(const Restriction& restriction) const {
   return known->problem;
 }
 
-bool Problem::lacks_bearers() const {
-  const Coding& coding = scenario_->coding;
-  return coding.bearers == Bearers::kFixed && coding.modes.empty() && scenario_->modes.size() > 1;
+bool lacks_bearers(const Scenario& scenario) {
+  const Coding& coding = scenario.coding;
+  return coding.bearers == Bearers::kFixed && coding.modes.empty() && scenario.modes.size() > 1;
 }
 
 const Problem& Problem::on_bearers(const std::vector<std::uint8_t>& chosen) const {

@@ -54,6 +54,9 @@ Attendance attendance_in(const Scenario& scenario, RangeSet segments);
 // By rising group.
 std::vector<Promise> promises_of(const Scenario& scenario, Protect protect);
 
+// Whether each layer must keep one mode, and those are yet to be chosen.
+bool lacks_bearers(const Scenario& scenario);
+
 // Narrows what the planner may do. A plan that is found under a restriction also serves without it.
 struct Restriction {
   Scenario applied_to(Scenario scenario) const;
@@ -73,8 +76,7 @@ class Problem {
   // It lives as long as this one.
   const Problem& under(const Restriction& restriction) const;
   const Restriction& restriction() const { return restriction_; }
-  // Whether each layer must keep one mode, and those are yet to be chosen.
-  bool lacks_bearers() const;
+
   // With these modes, one for each layer. It lives as long as this one.
   const Problem& on_bearers(const std::vector<std::uint8_t>& chosen) const;
 

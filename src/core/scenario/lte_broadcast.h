@@ -11,6 +11,10 @@ inline constexpr std::array<std::uint32_t, 5> kLteMhz{3, 5, 10, 15, 20};
 // Higher ones would have a code rate of over 0.98 on this channel.
 inline constexpr std::uint32_t kMaxLteMcs = 25;
 
+// In each transport block: an RLC header for unacknowledged mode, of one byte, and a MAC subheader
+// with its length, of up to three.
+inline constexpr std::uint32_t kLteRlcAndMacBytes = 4;
+
 // A subframe's transport block. `mhz` must be one of kLteMhz.
 std::uint32_t lte_block_bytes(std::uint32_t mhz, std::uint32_t mcs);
 

@@ -58,7 +58,7 @@ std::optional<CheaperDecoding> cheaper_decoding(const Planner& planner,
 }
 
 std::optional<SingleMode> best_single_mode(const Planner& planner) {
-  Planner::Memory& memory = planner.memory();
+  Planner::Memory& memory = planner.memory().on_leanest_bearers();
   // Under planned events, the best for the whole run may be the best in none of its parts.
   std::vector<std::uint8_t> modes(memory.given().modes.size());
   std::iota(modes.begin(), modes.end(), 0);

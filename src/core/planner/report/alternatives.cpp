@@ -42,7 +42,7 @@ std::optional<double> share_of(std::optional<std::uint32_t> part, std::int64_t w
 class OfferSearch {
  public:
   OfferSearch(const Planner& planner, const Progress& progress)
-      : memory_(planner.memory()),
+      : memory_(planner.memory().on_leanest_bearers()),
         scenario_(as_assumed(planner.given())),
         needed_(memory_.search().budgets.own()),
         has_own_packets_(!scenario_.coding.packets.empty()),
@@ -167,7 +167,7 @@ bool fits(const Scenario& scenario) {
   const bool has_own_packets = !scenario.coding.packets.empty();
   if (!has_own_packets && scenario.unplanned_events() == scenario.events.size())
     return has_room_for(with_lowest_cap(scenario));
-  const Planner planner(scenario);
+  const Planner planner = Planner::on_leanest_bearers(scenario);
   return std::ranges::all_of(planner.memories(), [&](Planner::Memory* memory) {
     return has_own_packets ? memory->keeps_promises() : memory->has_room(/*shed_peaks=*/false);
   });

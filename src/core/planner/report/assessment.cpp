@@ -44,7 +44,7 @@ std::optional<double> min_budget_kbps(Planner::Memory& memory) {
 // All but the smallest budget without the margin.
 Assessment assess_plan(const Planner& planner, const Progress& progress) {
   Planner::Memory& memory = planner.memory();
-  const Planner::Memory::Search& found = memory.search(progress);
+  const Planner::Memory::Search& found = memory.on_leanest_bearers().search(progress);
   const Scenario& scenario = memory.assumed();
   const PlannedRun& run = memory.run();
   const std::optional<std::size_t> limiting = found.budgets.least().limiting_group();
@@ -52,30 +52,24 @@ Assessment assess_plan(const Planner& planner, const Progress& progress) {
                                                            std::uint32_t segment) {
     return served.contains(segment) ? 1.0 : 0.0;
   };
-  Assessment assessment{.feasible = found.certified.has_value(),
+  Assessment assessment{.feasible = memory.keeps_promises(),
                         .min_budget = found.min_slots(),
                         .peak_budget = found.peak_slots(),
+                        .min_budget_modes = memory.on_leanest_bearers().settled().coding.modes,
                         .limiting_group = limiting ? scenario.groups[*limiting].name : "",
                         .air_kbps = air_kbps(run, is_sent),
                         .used_slots = run.policy().used_slots()};
-  Prediction prediction;
   side_by_side(
-      threads_for(assessment.used_slots),
-      [&] {
-        const CertifiedRun known = found.certified.value_or(CertifiedRun());
-        const bool is_made = known.prediction && !memory.attendance() &&
-                             &run.policy().problem() == &memory.problem();
-        prediction = is_made ? *known.prediction
-                             : predict(scenario, run, known.findings, memory.attendance());
-      },
-      [&] { assessment.min_budget_kbps = min_budget_kbps(memory); },
+      threads_for(assessment.used_slots), [&] { memory.prediction(); },
+      [&] { assessment.min_budget_kbps = min_budget_kbps(memory.on_leanest_bearers()); },
       [&] {
         assessment.limiting = view_of(planner, neediest_under(found.budgets.peak().policy).segment);
         if (planner.scenario().assumption != Assumption::kNone)
           assessment.with_bursts = predict(planner.scenario(), run, {}, memory.attendance());
       });
+  const Prediction& prediction = memory.prediction();
   assessment.risk = prediction.risk;
-  assessment.groups = std::move(prediction.groups);
+  assessment.groups = prediction.groups;
   assessment.mean_kbps = prediction.mean_kbps;
   return assessment;
 }
@@ -96,7 +90,7 @@ Assessment assess_parts(const Planner& planner, const Progress& progress) {
 std::optional<std::uint32_t> slots_without_margin(const Planner& planner) {
   if (planner.given().plan_for <= planner.given().promise) return std::nullopt;
   if (planner.event_plans().empty() && !planner.given().video.capped)
-    return planner.memory().without_margin().min_slots();
+    return planner.memory().on_leanest_bearers().without_margin().min_slots();
   Scenario eased = planner.given();
   eased.plan_for = eased.promise;
   return min_budget(eased);
@@ -134,7 +128,7 @@ bool is_refused(const Scenario& scenario, const Assessment& assessment) {
 std::optional<std::uint32_t> min_budget(const Scenario& scenario) {
   if (scenario.unplanned_events() == scenario.events.size())
     return Planner::Memory(with_lowest_cap(scenario), {scenario.spread_ms}, "").min_slots();
-  const Planner planner(scenario);
+  const Planner planner = Planner::on_leanest_bearers(scenario);
   std::optional<std::uint32_t> slots = 0;
   for (Planner::Memory* memory : planner.memories())
     slots = larger_budget(slots, memory->min_slots());

@@ -34,6 +34,8 @@ struct Assessment {
   std::optional<std::uint32_t> min_budget;
   std::optional<std::uint32_t> min_budget_at_promise;
   std::optional<std::uint32_t> peak_budget;
+  // The fixed bearers of those three, if there are any. The plan may have others.
+  std::vector<std::uint8_t> min_budget_modes;
   // What the packets take on air at `min_budget`.
   std::optional<double> min_budget_kbps;
   // Empty if no group is promised anything.

@@ -24,8 +24,8 @@ struct Contest {
   explicit Contest(const Planner& planner)
       : given(planner.memory().given()),
         scenario(planner.memory().assumed()),
-        layered(planner.memory().search().budgets.own()),
-        min_slots(planner.memory().search().min_slots()),
+        layered(planner.memory().on_leanest_bearers().search().budgets.own()),
+        min_slots(planner.memory().on_leanest_bearers().search().min_slots()),
         fixed(planner.memory().fixed_spread()),
         overhead(scenario.video.has_only_renditions() ? 0 : scenario.video.layering_overhead) {
     // All send the same video: the one that the plan's cap leaves.
@@ -33,6 +33,7 @@ struct Contest {
     given.events.clear();
     given.coding.packets.clear();
     scenario.coding.packets.clear();
+    given.coding.modes = scenario.coding.modes = planner.given().coding.modes;
   }
 
   // For each layer, a stream that looks as good as it does with all below it, times `factor`.
@@ -213,10 +214,12 @@ Comparison equal_overhead(const Contest& contest) {
 }
 
 // With the spare slots spent on bitrate. As a best effort does, it sheds peaks where it must.
-Comparison richest_row(const Contest& contest, const std::string& name,
+Comparison richest_row(const Contest& contest, const std::string& name, const Scenario& sent,
                        const std::vector<SmallestBudget>& ways, double credit) {
   const std::uint32_t budget = contest.scenario.budget;
   const SmallestBudget& taken = contest.taken(ways);
+  if (lacks_bearers(sent) && taken.fits(budget))
+    return contest.row(name, ways.back().slots(), Planner(sent).memory().policy(), credit);
   const Policy lean = taken.fits(budget) ? taken.policy : taken.policy.shedding();
   Policy richest = for_bitrate(lean.at_budget(budget));
   const bool has_room = taken.certified && settle_prices(richest).ratio <= 1;
@@ -236,7 +239,7 @@ Comparison simulcast(const Contest& contest) {
   const Problem problem(streams);
   const std::vector<SmallestBudget> ways =
       smallest_budgets(problem, {contest.fixed, streams.shed_peaks});
-  Comparison row = richest_row(contest, "simulcast", ways, 1 + contest.overhead);
+  Comparison row = richest_row(contest, "simulcast", streams, ways, 1 + contest.overhead);
   if (!row.min_budget || !contest.layered.slots()) return row;
   const double least = 1 / (1 + kMostOverhead);
   const double factor =
@@ -266,7 +269,7 @@ Comparison layers_for_renditions(const Contest& contest) {
   const Problem problem(layers);
   const std::vector<SmallestBudget> ways =
       smallest_budgets(problem, {contest.fixed, layers.shed_peaks});
-  Comparison row = richest_row(contest, "layered", ways, 1 / factor);
+  Comparison row = richest_row(contest, "layered", layers, ways, 1 / factor);
   if (!row.min_budget || !contest.layered.slots()) return row;
   const double most = largest_factor(ways.back().policy, *contest.layered.slots(), 1, kMostFactor,
                                      [&](double tried) { return as_layers(contest, tried); });
@@ -282,7 +285,7 @@ Comparison other_encoding(const Contest& contest) {
 Comparison planned(const std::string& name, const Planner& planner) {
   const Prediction truth =
       predict(planner.scenario(), planner.memory().run(), {}, planner.memory().attendance());
-  return {name, planner.memory().search().min_slots(), truth.mean_kbps,
+  return {name, planner.memory().on_leanest_bearers().search().min_slots(), truth.mean_kbps,
           least_success(planner.scenario(), truth.groups)};
 }
 
@@ -317,7 +320,8 @@ std::vector<Comparison> compare(const Planner& planner, const Assessment& assess
   std::vector<Comparison> rows(1 + kRivals.size());
   rows.front() = {"layered", assessment.min_budget, truth ? truth->mean_kbps : assessment.mean_kbps,
                   least_success(contest.scenario, truth ? truth->groups : assessment.groups)};
-  if (contest.given.video.cap) rows.front().min_budget = planner.memory().min_slots();
+  if (contest.given.video.cap)
+    rows.front().min_budget = planner.memory().on_leanest_bearers().min_slots();
   if (contest.scenario.video.has_only_renditions()) rows.front().name = "renditions";
   progress(kTask, 0, 1);
   in_parallel(kRivals.size(),

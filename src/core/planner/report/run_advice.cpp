@@ -181,7 +181,7 @@ class Adviser {
       const Channels planned = hardest(channels_);
       const Scenario all = with_channels(fixed, planned);
       const Planner planner(all);
-      const SmallestBudget smallest = planner.memory().budgets().least();
+      const SmallestBudget smallest = planner.memory().on_leanest_bearers().budgets().least();
       if (smallest.slots()) return with_upper_layers(with_plan_of(planner, smallest, fixed));
       const std::optional<std::size_t> limiting = smallest.limiting_group();
       if (!limiting || *limiting < fixed.groups.size()) return std::nullopt;
@@ -268,11 +268,9 @@ class Adviser {
   std::optional<AdvisedRun> planned(const Scenario& scenario) const {
     if (scenario.budget > scenario.most_slots()) return std::nullopt;
     const Planner planner(scenario);
-    const std::optional<CertifiedRun>& certified = planner.memory().search().certified;
-    if (!certified) return std::nullopt;
+    if (!planner.memory().keeps_promises()) return std::nullopt;
     const PlannedRun& run = planner.memory().run();
-    const Prediction calm = predict(planner.memory().assumed(), run, certified->findings,
-                                    planner.memory().attendance());
+    const Prediction& calm = planner.memory().prediction();
     AdvisedRun advice{scenario,
                       calm.risk,
                       planner.scenario().spread().ms,

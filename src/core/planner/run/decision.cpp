@@ -159,7 +159,7 @@ std::optional<Decision> parse_decision(std::string_view text, const Problem& pro
     refuse_newer_format("the planner's hint", static_cast<double>(format), kFormat);
     if (format < kFormat) return std::nullopt;
     // Only the settled scenario says which modes the hint is for. A search finds the same.
-    if (problem.lacks_bearers()) return std::nullopt;
+    if (lacks_bearers(problem.scenario())) return std::nullopt;
     return read_decision(document, problem.under(read_restriction(document, problem.scenario())));
   } catch (const BadSetting& error) {
     throw BadInput(std::string("the planner's hint is damaged: ") + error.what());

@@ -23,16 +23,7 @@ Parts parts_of(const Scenario& scenario, const FixedSpread& fixed, std::uint32_t
   return parts;
 }
 
-// The one whose plan is on air for most segments.
-Planner::Memory& longest_of(const Parts& parts) {
-  std::vector<std::uint64_t> lengths;
-  for (const auto& part : parts) lengths.push_back(part->given().planned_segments().count());
-  for (std::size_t event = 0; event + 1 < parts.size(); ++event) lengths.back() -= lengths[event];
-  return *parts[std::ranges::max_element(lengths) - lengths.begin()];
-}
-
-// With the edge and the modes of the event that needs most. A layer that nobody is promised is only
-// sent for its bitrate, so its mode suits the longest part.
+// With the edge and the modes of the event that needs most.
 Scenario as_for_neediest(Scenario scenario, const Parts& parts) {
   std::vector<std::uint32_t> needs(parts.size() - 1);
   in_parallel(needs.size(), threads_for(scenario.budget), [&](std::size_t index) {
@@ -42,11 +33,7 @@ Scenario as_for_neediest(Scenario scenario, const Parts& parts) {
       parts[std::ranges::max_element(needs) - needs.begin()]->budgets().own().policy;
   scenario.spread_edge = neediest.tables->order().spread.edge_percent;
   scenario.coding.modes = neediest.problem().scenario().coding.modes;
-  for (std::size_t layer = 0; layer < scenario.coding.modes.size(); ++layer) {
-    if (neediest.problem().is_promised(layer)) continue;
-    scenario.coding.modes[layer] =
-        longest_of(parts).budgets().own().policy.problem().modes(layer).front();
-  }
+
   return scenario;
 }
 
@@ -91,8 +78,7 @@ std::optional<Scenario> settled_for_events(const Scenario& scenario) {
   open.spread_ms = scenario.spread_ms.value_or(usual_spread_ms(Problem(assumed)));
   const Parts parts = parts_of(open, {open.spread_ms});
   if (parts.size() == 1) return std::nullopt;
-  return parts.back()->problem().lacks_bearers() ? on_best_bearers(open, parts)
-                                                 : as_for_neediest(open, parts);
+  return lacks_bearers(scenario) ? on_best_bearers(open, parts) : as_for_neediest(open, parts);
 }
 
 }  // namespace layercast::inline planner

@@ -2,27 +2,10 @@
 
 #include <algorithm>
 
-#include "core/planner/run/prices.h"
 #include "core/planner/segment/split.h"
 
 namespace layercast::inline planner {
 namespace {
-
-void choose_for_bitrate(const Policy& lean, BearerModes& modes) {
-  const Problem& problem = lean.problem();
-  const Scenario& scenario = problem.scenario();
-  std::vector<std::size_t> unpromised;
-  for (std::size_t layer = 0; layer < modes.size(); ++layer) {
-    if (!problem.is_promised(layer)) unpromised.push_back(layer);
-  }
-  if (unpromised.empty() || !scenario.carrier || scenario.most_slots() <= lean.budget) return;
-  Policy rich = lean;
-  rich.most_slots = lean.most_slots_for(problem.mean_sizes(), lean.budget);
-  rich = for_bitrate(rich.at_budget(scenario.most_slots()));
-  settle_prices(rich);
-  const Split split = split_slots(rich, problem.mean_sizes());
-  for (const std::size_t layer : unpromised) modes[layer] = split.modes[layer];
-}
 
 // What some modes take, by the tables.
 struct Need {
@@ -77,8 +60,7 @@ BearerModes improved(std::span<const Policy> parts, BearerModes modes) {
 // In the modes of the neediest segment, where `least` had them free.
 std::vector<SmallestBudget> as_in_neediest(const Problem& problem, const SmallestBudget& least,
                                            const BudgetRequest& request) {
-  BearerModes modes = split_slots(least.policy, neediest_under(least.policy).sizes).modes;
-  if (least.certified) choose_for_bitrate(least.policy, modes);
+  const BearerModes modes = split_slots(least.policy, neediest_under(least.policy).sizes).modes;
 
   BudgetRequest again = request;
   if (!least.certified) again.most = 0;

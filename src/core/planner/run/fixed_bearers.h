@@ -23,9 +23,8 @@ void try_rival_bearers(std::span<const Policy> parts, const BearerModes& first, 
 
 // smallest_budgets() for a problem that lacks_bearers(). It tries the modes that the neediest
 // segment has at the smallest budget with free modes, and their rivals, and keeps those that are
-// certified in the fewest slots. On a carrier, a layer that nobody is promised gets the mode that
-// gives most bitrate in all the carrier's slots. Neither depends on `budget`, so the smallest
-// budget does not. Every policy returned is bound to those modes.
+// certified in the fewest slots. That does not depend on `budget`, so the smallest budget does
+// not. Every policy returned is bound to those modes.
 std::vector<SmallestBudget> on_fixed_bearers(const Problem& problem, const BudgetRequest& request);
 
 }  // namespace layercast::inline planner

@@ -228,7 +228,8 @@ RangeSet Planner::Memory::served_segments() const {
 
 const Decision& Planner::Memory::decision() {
   return hinted_ ? *hinted_ : decision_.get([&] {
-    return Decision{policy(), search().min_slots(), search().peak_slots(),
+    const Search& lean = on_leanest_bearers().search();
+    return Decision{policy(), lean.min_slots(), lean.peak_slots(),
                     successes_when_sent(settled(), run(), attendance())};
   });
 }
@@ -240,14 +241,24 @@ const PlannedRun& Planner::Memory::run() {
   });
 }
 
+const Prediction& Planner::Memory::prediction() {
+  return *prediction_.get([&] {
+    const CertifiedRun known = search().certified.value_or(CertifiedRun());
+    const bool is_made = known.prediction && !attendance() &&
+                         run().policy().problem().restriction() == Restriction();
+    return is_made ? known.prediction
+                   : std::make_shared<const Prediction>(
+                         predict(assumed_, run(), known.findings, attendance()));
+  });
+}
+
 const Scenario& Planner::Memory::settled() {
   return settled_.get([&] {
     Scenario scenario = given_;
     const Spread spread = fixed_.edge_percent ? given_.spread() : policy().tables->order().spread;
     scenario.spread_ms = spread.ms;
     scenario.spread_edge = spread.edge_percent;
-    if (problem_.lacks_bearers())
-      scenario.coding.modes = policy().problem().scenario().coding.modes;
+    if (lacks_bearers(given_)) scenario.coding.modes = policy().problem().scenario().coding.modes;
     return scenario;
   });
 }

@@ -59,6 +59,12 @@ class Planner::Memory {
   // Spares it the work on the same scenario under its lowest cap.
   void share_most_cut(const std::shared_ptr<Memory>& cut);
 
+  // The same part of the run in the modes that need the fewest slots. Every smallest budget that a
+  // user is told is that one's. It is this one, unless the planner chose other modes for its
+  // budget.
+  Memory& on_leanest_bearers() { return leaner_ ? *leaner_ : *this; }
+  void set_leanest_bearers(std::shared_ptr<Memory> leaner) { leaner_ = std::move(leaner); }
+
   // A hint spares these searches, as long as nobody asks for them. The first two are the same
   // whatever the scenario's budget is.
   Budgets budgets() { return budgets_with(given_.shed_peaks); }
@@ -72,6 +78,8 @@ class Planner::Memory {
   const Decision& decision();
   // Every segment, under the policy.
   const PlannedRun& run();
+  // Of that run, on the channels that it is planned for.
+  const Prediction& prediction();
 
   bool foresaw(const LayerSizes& sizes) const;
   Allocation allocation(const LayerSizes& sizes);
@@ -103,6 +111,7 @@ class Planner::Memory {
   Scenario assumed_;
   Problem problem_;
   std::optional<Decision> hinted_;
+  std::shared_ptr<Memory> leaner_;
   MadeOnce<std::unique_ptr<Memory>> without_margin_;
   MadeOnce<std::shared_ptr<Memory>> most_cut_;
   // For each segment, and for the run's mean.
@@ -111,6 +120,7 @@ class Planner::Memory {
   MadeOnce<Search> search_;
   MadeOnce<Decision> decision_;
   MadeOnce<std::shared_ptr<const PlannedRun>> run_;
+  MadeOnce<std::shared_ptr<const Prediction>> prediction_;
   MadeOnce<Scenario> settled_;
   MadeOnce<Block> block_;
 };

@@ -225,7 +225,7 @@ std::optional<std::size_t> SmallestBudget::limiting_group() const {
 // Each search is local, so it starts from every order under every restriction. The likeliest start
 // goes first, and the others need only try to beat it.
 std::vector<SmallestBudget> smallest_budgets(const Problem& problem, const BudgetRequest& request) {
-  if (problem.lacks_bearers()) return on_fixed_bearers(problem, request);
+  if (lacks_bearers(problem.scenario())) return on_fixed_bearers(problem, request);
   const std::vector<SlotOrder> orders = orders_to_try(problem, request.fixed);
   const SmallestBudget likeliest = search_from(problem, orders.front(), request);
   std::vector<Restriction> restrictions;

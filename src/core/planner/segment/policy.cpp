@@ -83,7 +83,7 @@ Policy Policy::with_allowed(std::vector<double> allowed) const {
 
 Policy Policy::for_problem(const Problem& other) const {
   const Problem& bound =
-      other.lacks_bearers() ? other.on_bearers(problem().scenario().coding.modes) : other;
+      lacks_bearers(other.scenario()) ? other.on_bearers(problem().scenario().coding.modes) : other;
   Policy changed = *this;
   changed.tables = std::make_shared<Tables>(bound.under(problem().restriction()), tables->order(),
                                             tables->allowed(), tables->binding_promises());

@@ -119,6 +119,8 @@ struct Policy {
   // As in Profile::deal().
   std::uint32_t dither = 0;
   Codes codes;
+  // Unless empty, each layer's mode. It lets one set of tables judge many fixed bearers.
+  std::vector<std::uint8_t> bearers;
   // Whether the scenario's own packets are sent, whatever they cost.
   bool has_own_packets = false;
 };

@@ -88,7 +88,7 @@ class SplitSearch {
   }
 
   std::vector<std::uint8_t> leanest_modes() const {
-    std::vector<std::uint8_t> modes;
+    std::vector<std::uint8_t> modes = policy_.bearers;
     while (modes.size() < sizes_.size())
       modes.push_back(tables_.leanest_mode(sizes_, modes.size()));
     return modes;
@@ -214,6 +214,7 @@ class SplitSearch {
                                        std::vector<double> limits, Packets packets = {}) {
     cost_.set_limits(std::move(limits));
     std::optional<Trial> best = balanced(top, {std::move(packets), modes});
+    if (!policy_.bearers.empty()) return best;
     for (std::size_t layer = 0, unchanged = 0; unchanged < sizes_.size();
          layer = (layer + 1) % sizes_.size()) {
       ++unchanged;

@@ -1,5 +1,6 @@
 // What the headers leave of a transport block.
 #include "core/coding/air.h"
+#include "core/scenario/lte_broadcast.h"
 #include "core/scenario/schema/schema.h"
 #include "core/scenario/wording.h"
 
@@ -8,8 +9,10 @@ namespace {
 
 std::uint32_t header_bytes(const Setting& document) {
   constexpr std::uint32_t kSignatureUdpAndIpv4 = 64 + 8 + 20;
-  const Setting overhead = document["overhead_bytes"];
-  return kHeaderBytes + (overhead ? overhead.whole(0, kMaxPacketBytes) : kSignatureUdpAndIpv4);
+  if (const Setting overhead = document["overhead_bytes"])
+    return kHeaderBytes + overhead.whole(0, kMaxPacketBytes);
+  return kHeaderBytes + kSignatureUdpAndIpv4 +
+         (document["carrier"]["standard"] ? kLteRlcAndMacBytes : 0);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "core/planner/report/assessment.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/scenarios.h"
 
@@ -46,6 +47,34 @@ TEST(FixedBearers, ATowerKeepsThemEvenForASegmentThatOnlyAnotherModeWouldFit) {
     const Planner joined(first.scenario(), first.hint());
     EXPECT_EQ(joined.memory().allocation({640}).layers[0].mode,
               bearers == Bearers::kFixed ? kSturdy : kFast);
+  }
+}
+
+// The promised fifth hears the fast mode. The worst phones, who are promised nothing, do not.
+Scenario with_far_phones(std::uint32_t budget) {
+  Scenario scenario = small_and_large(Bearers::kFixed);
+  scenario.video.sizes = {LayerSizes{640}};
+  scenario.budget = budget;
+  scenario.groups[0].loss.modes[kFast].extra = {0, 1};
+  scenario.groups[0].coverage = 0.2;
+  return scenario;
+}
+
+TEST(FixedBearers, SuitTheBudgetAndLeaveTheSmallestAsItIs) {
+  const Planner tight(with_far_phones(30));
+  const Planner roomy(with_far_phones(60));
+  EXPECT_EQ(tight.scenario().coding.modes, std::vector{kFast});
+  EXPECT_EQ(roomy.scenario().coding.modes, std::vector{kSturdy});
+  const Assessment assessment = assess(roomy);
+  EXPECT_TRUE(assessment.feasible);
+  EXPECT_EQ(assessment.min_budget, assess(tight).min_budget);
+  EXPECT_EQ(assessment.min_budget_modes, std::vector{kFast});
+  EXPECT_EQ(roomy.memory().decision().min_budget, assessment.min_budget);
+
+  const LayerSizes sizes{640};
+  for (const Scenario& scenario : {roomy.scenario(), with_far_phones(60)}) {
+    const Planner joined(scenario, roomy.hint());
+    EXPECT_EQ(joined.memory().allocation(sizes), roomy.memory().allocation(sizes));
   }
 }
 

@@ -28,9 +28,9 @@ TEST_F(CarrierKeys, AStandardGivesTheBudgetTheAirAndTheModes) {
   EXPECT_NEAR(scenario.timing().slot_ms(), 1, 1e-9);
   ASSERT_EQ(scenario.modes.size(), 3);
   EXPECT_EQ(scenario.modes[1].name, "mcs-9");
-  EXPECT_EQ(scenario.modes[1].packet_bytes, 843);
+  EXPECT_EQ(scenario.modes[1].packet_bytes, 839);
   EXPECT_EQ(scenario.modes[1].sinr_db, lte_threshold_db(10, 9));
-  EXPECT_EQ(scenario.packet_bytes, 2325);
+  EXPECT_EQ(scenario.packet_bytes, 2321);
   EXPECT_EQ(scenario.carrier_share(100), 0.5);
   EXPECT_EQ(scenario.mhz(100), 2.0);
 }
@@ -74,7 +74,7 @@ TEST_F(CarrierKeys, ARunStoresWhatTheStandardGave) {
   EXPECT_EQ(serialize(stored), serialize(settings));
   EXPECT_EQ(stored.scenario.mhz(600), 6.0);
   EXPECT_EQ(stored.scenario.coding.bearers, Bearers::kFixed);
-  EXPECT_EQ(stored.scenario.modes[1].packet_bytes, 843);
+  EXPECT_EQ(stored.scenario.modes[1].packet_bytes, 839);
   EXPECT_EQ(stored.scenario.modes[1].sinr_db, lte_threshold_db(10, 9) + 1.5);
 }
 
