@@ -21,8 +21,8 @@ install(FILES packaging/completion.bash RENAME layercast
 install(FILES packaging/layercast@.service DESTINATION lib/systemd/system)
 
 # The terms of what is compiled in.
-foreach(package libasio-dev libc6-dev libcli11-dev libsqlitecpp-dev libxxhash-dev
-                nlohmann-json3-dev node-d3)
+foreach(package libasio-dev libc6-dev libcli11-dev libsodium-dev libsqlitecpp-dev
+                libxxhash-dev nlohmann-json3-dev node-d3)
   install(FILES /usr/share/doc/${package}/copyright RENAME copyright.${package}
     DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
 endforeach()

@@ -81,7 +81,7 @@ class Heard(SegmentEvent):
     slots: int
     # Slots that had other bytes than an earlier copy, from either tower.
     differing: int
-    # Triples of a layer, the checksum that its packets carried, and their bytes of payload.
+    # For each layer its number, and the checksum, bytes of payload and seed in its packets.
     checksums: list[list[int]]
 
 

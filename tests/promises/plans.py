@@ -1,11 +1,20 @@
 """A stored plan's bytes, as far as the checker needs them."""
 
+import struct
 from dataclasses import dataclass
 
 import xxhash
 
-# A mark, the format, the coding version, and the run.
-HEAD_BYTES = 20
+from promises.checksum import mask
+
+# A mark, the format and the coding version. Then the run, the segment, the payload and the seed.
+HEAD = struct.Struct("<12xQII8x")
+RUN_BYTES = slice(12, 20)
+COUNT = struct.Struct("<I")
+# The items of the lists that follow: a layer's mode, a slot, a layer's length and checksum, a
+# group's share, and a mode's payload.
+LISTS = [struct.Struct(item) for item in ("<27xB6x", "<x", "<I16s", "<8x", "<I")]
+CHECKSUM_BYTES = 16
 TRAILING_CHECKSUM_BYTES = 8
 
 
@@ -18,5 +27,28 @@ class Plan:
 
     @staticmethod
     def parse(stored: bytes) -> "Plan":
-        shape = xxhash.xxh3_64_intdigest(stored[HEAD_BYTES:-TRAILING_CHECKSUM_BYTES])
+        shape = xxhash.xxh3_64_intdigest(_without_its_run(stored))
         return Plan(xxhash.xxh3_128_intdigest(stored) % 2**64, shape)
+
+
+def _without_its_run(stored: bytes) -> bytes:
+    """Each layer's checksum stays, but loses the mask that the run has a part in."""
+    run, segment, largest = HEAD.unpack_from(stored)
+    at, lists = HEAD.size, []
+    for item in LISTS:
+        first = at + COUNT.size
+        at = first + COUNT.unpack_from(stored, at)[0] * item.size
+        lists.append((first, item.iter_unpack(stored[first:at])))
+    if at + TRAILING_CHECKSUM_BYTES != len(stored):
+        raise ValueError("the stored plan is not in the format that the checker knows")
+    (_, modes), _, (end, contents), _, (_, payloads) = lists
+    payload_of_mode = [payload for (payload,) in payloads] or [largest]
+
+    bare = bytearray(stored[:at])
+    for layer, ((mode,), (length, stated)) in enumerate(zip(modes, contents, strict=True), 1):
+        masked_by = mask(run, segment, layer, length, payload_of_mode[mode])
+        unmasked = int.from_bytes(stated, "little") ^ masked_by
+        end += COUNT.size + CHECKSUM_BYTES
+        bare[end - CHECKSUM_BYTES : end] = unmasked.to_bytes(CHECKSUM_BYTES, "little")
+    del bare[RUN_BYTES]
+    return bytes(bare)

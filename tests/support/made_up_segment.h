@@ -63,7 +63,12 @@ struct MadeUpSegment {
     return earlier;
   }
 
-  EncodedSegment encode() const { return {plan, layers}; }
+  // The checksums follow whatever a test has changed, such as the run or the segment.
+  EncodedSegment encode() const {
+    Plan sent = plan;
+    sent.contents = contents_of(plan, layers);
+    return {sent, layers};
+  }
 
   Plan plan;
   std::vector<Bytes> layers;

@@ -10,6 +10,7 @@ else()
     target_link_libraries(layercast-receiver PRIVATE $<TARGET_FILE:layercast_${part}>)
     add_dependencies(layercast-receiver layercast_${part})
   endforeach()
+  target_link_libraries(layercast-receiver PRIVATE ${sodium_STATIC_LIBRARIES})
   target_include_directories(layercast-receiver PRIVATE ${PROJECT_SOURCE_DIR}/src)
   # mold would pull those objects in all the same, for inline functions that they happen to define.
   target_link_options(layercast-receiver PRIVATE -static-pie -fuse-ld=bfd -Wl,--gc-sections)

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "core/coding/checksum.h"
+#include "core/coding/layer_checksum.h"
 
 namespace layercast::inline api {
 
@@ -54,8 +54,7 @@ std::optional<Bytes> LayerAssembler::decode(Decoder& decoder) {
   if (shortfall_ > 0) return std::nullopt;
 
   Bytes bytes = ScatteredBytes{sources, first_.packet_bytes, first_.content.bytes}.joined();
-  if (layer_checksum(bytes, first_.packet_bytes, first_.version) == first_.content.checksum)
-    return bytes;
+  if (LayerChecksum(first_.identity()).of(bytes) == first_.content.checksum) return bytes;
   // The sender signed a wrong packet, and nothing tells which.
   shortfall_ = std::numeric_limits<std::size_t>::max();
   return std::nullopt;

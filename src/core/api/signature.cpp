@@ -5,18 +5,13 @@
 #include <algorithm>
 #include <cstring>
 
-#include "core/base/error.h"
+#include "core/coding/sodium.h"
 
 namespace layercast::inline api {
 namespace {
 
 static_assert(kSignatureBytes == crypto_sign_BYTES && sizeof(SecretKey) == crypto_sign_SEEDBYTES &&
               sizeof(PublicKey) == crypto_sign_PUBLICKEYBYTES);
-
-void start_sodium() {
-  static const bool started = sodium_init() >= 0;
-  ensure(started);
-}
 
 }  // namespace
 

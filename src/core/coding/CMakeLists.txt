@@ -1,1 +1,1 @@
-layercast_part(coding USES layercast::field TESTS_USE PkgConfig::isal)
+layercast_part(coding USES layercast::field PkgConfig::sodium TESTS_USE PkgConfig::isal)

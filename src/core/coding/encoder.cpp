@@ -35,11 +35,7 @@ class LayerEncoder {
     std::iota(columns_.begin(), columns_.end(), 0);
     while (sources_end_ > 0 && roles_[sources_end_ - 1].kind != PacketKind::kSource) --sources_end_;
     coefficients_.take(kGlobalBatch, lines_of(columns_.size()));
-    for (const PacketOut source : sources_.take(columns_.size(), lines_)) {
-      const std::size_t count = std::min<std::size_t>(header.packet_bytes, bytes.size());
-      std::copy_n(bytes.data(), count, source);
-      bytes = bytes.subspan(count);
-    }
+    sources_.cut(bytes, header.packet_bytes);
   }
 
   // The packet's payload must be zeros.
@@ -101,10 +97,17 @@ class LayerEncoder {
 std::vector<LayerContent> contents_of(const Plan& plan, std::span<const Bytes> layers) {
   ensure(layers.size() == plan.allocation.layers.size());
   std::vector<LayerContent> contents;
-  for (std::size_t i = 0; i < layers.size(); ++i) {
-    const std::uint32_t packet_bytes = plan.packet_bytes_of(plan.allocation.layers[i]);
-    contents.push_back({static_cast<std::uint32_t>(layers[i].size()),
-                        layer_checksum(layers[i], packet_bytes, plan.coding_version)});
+  for (std::uint32_t layer = 1; layer <= layers.size(); ++layer) {
+    const Bytes& bytes = layers[layer - 1];
+    const LayerIdentity identity{
+        .coding_version = plan.coding_version,
+        .seed = seed_of_layer(plan.seed, plan.segment, layer),
+        .run = plan.run,
+        .segment = plan.segment,
+        .layer = layer,
+        .bytes = static_cast<std::uint32_t>(bytes.size()),
+        .packet_bytes = plan.packet_bytes_of(plan.allocation.layers[layer - 1])};
+    contents.push_back({identity.bytes, LayerChecksum(identity).of(bytes)});
   }
   return contents;
 }

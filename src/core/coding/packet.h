@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "core/base/bytes.h"
+#include "core/coding/layer_checksum.h"
 #include "core/coding/plan.h"
 #include "core/coding/rows/coefficients.h"
 
@@ -37,6 +38,9 @@ struct PacketHeader {
   bool ends_sources = false;
 
   std::uint32_t source_packets() const { return divide_up(content.bytes, packet_bytes); }
+  LayerIdentity identity() const {
+    return {version, repair.seed, run, segment, layer, content.bytes, packet_bytes};
+  }
   bool operator==(const PacketHeader&) const = default;
 };
 

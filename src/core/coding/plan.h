@@ -15,9 +15,10 @@ namespace layercast::inline coding {
 inline constexpr std::uint32_t kMaxLayers = 16;
 inline constexpr std::uint32_t kMaxSourcePackets = 1 << 20;  // In one layer.
 inline constexpr std::uint32_t kMaxPlanModes = 16;
-// Version 1 has no groups or modes, version 2 no XOR rows or checksum in strips, and version 3 no
-// shuffled code. A plan is stored in the format of the same number.
-inline constexpr std::uint32_t kCodingVersion = 4;
+// Version 1 has no groups or modes, version 2 no XOR rows or checksum in strips, version 3 no
+// shuffled code, and version 4 no keyed checksum. A plan is stored in the format of the same
+// number.
+inline constexpr std::uint32_t kCodingVersion = 5;
 
 using RunId = std::uint64_t;
 using PlanDigest = std::uint64_t;
@@ -33,7 +34,7 @@ struct Allocation {
 
 struct LayerContent {
   std::uint32_t bytes = 0;
-  Checksum checksum;  // By layer_checksum().
+  Checksum checksum;  // By LayerChecksum.
 
   bool operator==(const LayerContent&) const = default;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <utility>
 #include <vector>
@@ -30,6 +31,17 @@ class PacketBuffer {
     if (std::exchange(stride_, stride) != stride) packets_.clear();
     while (packets_.size() < count) packets_.push_back(&bytes_[packets_.size() * stride]);
     count_ = count;
+    return packets();
+  }
+
+  // Takes as many as these bytes fill, with zeros to the end of each packet's last line.
+  std::span<const PacketOut> cut(ByteView bytes, std::size_t packet_bytes) {
+    const std::size_t lines = lines_of(packet_bytes);
+    for (const PacketOut packet : take(divide_up(bytes.size(), packet_bytes), lines)) {
+      const std::size_t count = std::min(packet_bytes, bytes.size());
+      std::fill(std::copy_n(bytes.data(), count, packet), packet + lines * kCacheLine, 0);
+      bytes = bytes.subspan(count);
+    }
     return packets();
   }
 

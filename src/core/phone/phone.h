@@ -9,7 +9,6 @@
 #include "core/base/bytes.h"
 #include "core/base/ranges.h"
 #include "core/coding/air.h"
-#include "core/coding/checksum.h"
 #include "core/coding/decoder.h"
 #include "core/phone/crowd_channel.h"
 #include "core/phone/outcome.h"
@@ -85,7 +84,7 @@ class Phones {
   // What each phone of a batch has to itself.
   struct Handset {
     Radio radio;
-    StripChecksum hash;  // Of the layer that it is trying for.
+    HashState hash{};  // Of the layer that it is trying for.
     Outcome outcome;
     Cause gravest = Cause::kNone;  // Of its failures with higher renditions.
   };

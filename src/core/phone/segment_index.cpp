@@ -104,7 +104,8 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
   LayerIndex& index = layer(shared.layer);
   index.content = shared.content;
   index.packet_bytes = shared.packet_bytes;
-  index.version = shared.version;
+  index.checksum = LayerChecksum({shared.version, shared.repair.seed, air.run, air.segment,
+                                  shared.layer, shared.content.bytes, shared.packet_bytes});
   index.slots.assign(indexed_.size(), 0);
   index.sources.assign(divide_up(shared.content.bytes, shared.packet_bytes), no_slot_);
   index.rows.reset(shared.repair, index.sources.size());

@@ -183,6 +183,7 @@ class Towers : public testing::Test {
     Plan plan = Planner(scenario).plan(settings.id, segment, read_layers(scenario, segment));
     std::ranges::reverse(plan.allocation.schedule);
     ++plan.seed;
+    plan.contents = contents_of(plan, read_layers(scenario, segment));
     return plan;
   }
 

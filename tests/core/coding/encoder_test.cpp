@@ -161,7 +161,7 @@ TEST(Encoder, SendsTheSameBytesInEveryBuild) {
   const MadeUpSegment with_xor_rows({{2250, 90, {.copies = 2, .weight = 5, .globals = 6}}}, 100);
   EXPECT_EQ(checksum(with_xor_rows.in_version(3).encode().air().packets).low, 1841320685851965971U);
   const MadeUpSegment shuffled({{3750, 90, kAnyShuffled}}, 100);
-  EXPECT_EQ(checksum(shuffled.encode().air().packets).low, 6065275065431999660U);
+  EXPECT_EQ(checksum(shuffled.in_version(4).encode().air().packets).low, 6065275065431999660U);
 }
 
 TEST(Encoder, GivesEachLayerThePayloadOfItsMode) {

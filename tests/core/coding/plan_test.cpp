@@ -46,7 +46,7 @@ TEST(Plan, KeepsItsXorRowsFromTheThirdFormat) {
 }
 
 TEST(Plan, KeepsItsShuffledCodeFromTheFourthFormat) {
-  const MadeUpSegment segment({{3750, 90, kAnyShuffled}}, 100);
+  const MadeUpSegment segment = MadeUpSegment({{3750, 90, kAnyShuffled}}, 100).in_version(4);
   EXPECT_EQ(parse_plan(serialize(segment.plan)), segment.plan);
   EXPECT_EQ(digest(segment.plan), 14553779610542062625U);
   EXPECT_FALSE(is_consistent(segment.in_version(3).plan));

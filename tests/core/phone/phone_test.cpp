@@ -1,7 +1,10 @@
 #include "core/phone/phone.h"
 
 #include <gmock/gmock.h>
+
+#define XXH_INLINE_ALL
 #include <malloc.h>
+#include <xxhash.h>
 
 #include <cmath>
 #include <numeric>
@@ -48,7 +51,9 @@ class Stage {
     std::fill_n(slots_.begin() + first, count, state);
   }
 
-  void flip(std::uint32_t slot) { packets_[slot * stride() + kHeaderBytes + 7] ^= 0x10; }
+  void flip(std::uint32_t slot, std::size_t byte = 7) {
+    packets_[slot * stride() + kHeaderBytes + byte] ^= 0x10;
+  }
 
   Phones& tune(const Kernel& kernel = chosen_kernel()) {
     scenario_.budget = slots_.size();
@@ -316,6 +321,37 @@ TEST(Phone, ChoosesTheSameShuffledPacketsIfThoseThatItLostAreMissing) {
   }
 }
 
+// Y15. Each of 16 packets starts with a word whose high half, once XXH3 has keyed it, is the same.
+// For two packets that has a chance of 2^-32. One is lost, and another has a flipped bit, which
+// decoding may copy into the lost one.
+int false_layers_from_a_copied_flip(std::uint32_t version) {
+  constexpr std::uint32_t kSources = 16;
+  MadeUpSegment made({{kSources * 64, 48, kAnyShuffled}}, 64);
+  for (std::size_t i = 0; i < kSources; ++i)
+    std::copy_n(&XXH3_kSecret[8 * i + 4], 4, &made.layers[0][64 * i + 4]);
+  made = made.in_version(version);
+  const std::vector<PacketRole> roles = made.plan.allocation.layers[0].roles_on_air(
+      seed_of_layer(made.plan.seed, made.plan.segment, 1));
+  const auto slot_of = [&](std::uint32_t source) {
+    return std::ranges::find(roles, PacketRole{PacketKind::kSource, 0, source}) - roles.begin();
+  };
+  int false_layers = 0;
+  for (std::uint32_t lost = 0; lost < kSources; ++lost) {
+    for (std::uint32_t flipped = 0; flipped < lost; ++flipped) {
+      Stage stage(made);
+      stage.lose(slot_of(lost), 1);
+      stage.flip(slot_of(flipped), 0);
+      false_layers += stage.play().layer;
+    }
+  }
+  return false_layers;
+}
+
+TEST(Phone, CatchesAFlipThatDecodingCopiedWhichXxh3Missed) {
+  EXPECT_GT(false_layers_from_a_copied_flip(4), 0);
+  EXPECT_EQ(false_layers_from_a_copied_flip(kCodingVersion), 0);
+}
+
 // These outcomes hang on the very packets that phones use, and stored runs must replay alike.
 std::uint64_t digest_under_corruption(std::uint32_t version,
                                       std::initializer_list<LayerWish> layers) {
@@ -338,8 +374,11 @@ TEST(Phone, ChoosesThePacketsFromRoundsThatRelease050Did) {
 }
 
 TEST(Phone, ChoosesTheSameShuffledPacketsInEveryBuild) {
-  EXPECT_EQ(digest_under_corruption(4, {{6000, 150, kAnyShuffled}, {15'000, 380, kAnyShuffled}}),
-            8892763034175296286U);
+  for (const std::uint32_t version : {4U, kCodingVersion}) {
+    EXPECT_EQ(
+        digest_under_corruption(version, {{6000, 150, kAnyShuffled}, {15'000, 380, kAnyShuffled}}),
+        8892763034175296286U);
+  }
 }
 
 TEST(Phone, BlamesTheFeedOnlyWhereMissingSlotsLeftItShort) {

@@ -74,6 +74,7 @@ class SentSegments {
     const auto& [planned, layers] = segments_[turn % size()];
     Plan plan = planned;
     plan.segment = number;
+    plan.contents = contents_of(plan, layers);
     return {plan, layers};
   }
 

@@ -11,10 +11,10 @@ from pathlib import Path
 
 import numpy as np
 
+from promises.checksum import layer_checksum
 from promises.history import Heard, History
 from promises.judge.export import Mask, Outcomes
 from promises.judge.findings import Findings, Rule
-from promises.packets import layer_checksum
 from promises.run_directory import Batch, RunDirectory
 
 SAMPLES = 60
@@ -55,9 +55,9 @@ class LayerSample:
 
     def check(self, program: Path, history: History, findings: Findings) -> None:
         aired = {
-            (heard.segment, layer): (stated, packet_bytes)
+            (heard.segment, layer): (stated, heard.run, packet_bytes, seed)
             for heard in history.of(Heard)
-            for layer, stated, packet_bytes in heard.checksums
+            for layer, stated, packet_bytes, seed in heard.checksums
         }
         for claim in self._claims:
             before = self._run.settings.home_of(claim.phone).layers_before
@@ -68,8 +68,15 @@ class LayerSample:
                 if source:
                     is_true = decoded == source.read_bytes()
                 elif (claim.segment, before + layer) in aired:
-                    stated, size = aired[claim.segment, before + layer]
-                    is_true = decoded is not None and layer_checksum(decoded, size) == stated
+                    stated, run, packet_bytes, seed = aired[claim.segment, before + layer]
+                    is_true = decoded is not None and stated == layer_checksum(
+                        decoded,
+                        run=run,
+                        segment=claim.segment,
+                        layer=before + layer,
+                        seed=seed,
+                        packet_bytes=packet_bytes,
+                    )
                 else:
                     continue
                 findings.figures["decoded layers compared with the source"] += 1

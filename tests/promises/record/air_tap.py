@@ -91,7 +91,7 @@ class AirTap:
         content = xxhash.xxh3_64_intdigest(packet)
         heard.slots += 1
         heard.differing += segment.packets.setdefault(header.slot, content) != content
-        heard.checksums[header.layer] = [header.checksum, header.packet_bytes]
+        heard.checksums[header.layer] = [header.checksum, header.packet_bytes, header.seed]
 
     def _begin(self, run: int, number: int, arrived: float) -> _Segment:
         self.first_aired.setdefault((run, number), arrived)

@@ -40,6 +40,10 @@ std::uint64_t draw_bits(Random& random, std::uint16_t density) {
 
 }  // namespace
 
+std::uint32_t seed_of_layer(std::uint64_t seed, std::uint32_t segment, std::uint32_t layer) {
+  return Random(Stream::kCoefficients, {seed, segment, layer}).next();
+}
+
 RepairParameters repair_parameters(const LayerCode& code, std::uint64_t seed, std::uint32_t segment,
                                    std::uint32_t layer) {
   RepairParameters parameters{.field = code.field,
@@ -47,7 +51,7 @@ RepairParameters repair_parameters(const LayerCode& code, std::uint64_t seed, st
                               .weight = static_cast<std::uint16_t>(code.weight),
                               .repeated = code.copies > 1,
                               .shuffled = code.shuffled};
-  parameters.seed = Random(Stream::kCoefficients, {seed, segment, layer}).next();
+  parameters.seed = seed_of_layer(seed, segment, layer);
   if (code.density < 1) {
     parameters.density = static_cast<std::uint16_t>(
         std::min(std::ceil(code.density * RepairParameters::kDensityUnits),

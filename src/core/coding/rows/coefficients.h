@@ -29,6 +29,9 @@ struct RepairParameters {
   bool operator==(const RepairParameters&) const = default;
 };
 
+// From a plan's seed.
+std::uint32_t seed_of_layer(std::uint64_t seed, std::uint32_t segment, std::uint32_t layer);
+
 // The density is rounded up.
 RepairParameters repair_parameters(const LayerCode& code, std::uint64_t seed, std::uint32_t segment,
                                    std::uint32_t layer);

@@ -1,8 +1,4 @@
-// The loops of a kernel, written once for all instruction sets.
-//
-// A kernel's file defines LAYERCAST_TARGET, the attribute that enables its instructions, and then
-// includes this. Only functions with that attribute use them, so the program runs on any CPU.
-// The kernel's `Isa` gives:
+// The loops of a kernel, written once for all instruction sets (target.h). Its `Isa` gives:
 //
 //   Vector                      a register, as 64-bit words
 //   Operand, operand(vector)    a vector made ready to be multiplied by many factors
@@ -20,10 +16,7 @@
 #include <utility>
 
 #include "core/base/bytes.h"
-#include "core/field/kernel.h"
-
-#define LAYERCAST_INLINE LAYERCAST_TARGET [[gnu::always_inline]] inline
-#define LAYERCAST_UNROLL _Pragma("GCC unroll 32")
+#include "core/field/kernels/target.h"
 
 namespace layercast::inline field {
 

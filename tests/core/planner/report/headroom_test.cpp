@@ -63,6 +63,7 @@ TEST(Headroom, TheLineOfQualityFallsAsPhonesDo) {
     Phones phones(crowd);
     double bytes = 0;
     for (plan.segment = 0; plan.segment < kSegments; ++plan.segment) {
+      plan.contents = contents_of(plan, layers);
       const EncodedSegment encoded(plan, layers);
       phones.tune(encoded.air());
       for (std::uint32_t phone = 0; phone < kPhones; ++phone)

@@ -23,6 +23,7 @@ double measured_success(const Planner& planner) {
   Phones phones(scenario);
   std::uint32_t reached = 0;
   for (plan.segment = 0; plan.segment < kOutcomes / kPhonesPerSegment; ++plan.segment) {
+    plan.contents = contents_of(plan, layers);
     const EncodedSegment encoded(plan, layers);
     phones.tune(encoded.air());
     for (std::uint32_t seat = 0; seat < kPhonesPerSegment; ++seat) {

@@ -61,20 +61,6 @@ struct Gfni {
     return vector;
   }
 
-  LAYERCAST_INLINE static Vector times_halves(Vector vector) {
-    constexpr __mmask8 kAll = 0xff;
-    const __m512i high = _mm512_maskz_shuffle_epi32(0xffff, __m512i(vector), _MM_PERM_CDAB);
-    return Vector(_mm512_maskz_mul_epu32(kAll, __m512i(vector), high));
-  }
-
-  LAYERCAST_INLINE static Vector times_small(Vector vector, std::uint32_t factor) {
-    return vector * factor;
-  }
-
-  LAYERCAST_INLINE static Vector swap_pairs(Vector vector) {
-    return __builtin_shufflevector(vector, vector, 1, 0, 3, 2, 5, 4, 7, 6);
-  }
-
   // Of 64 bytes, writes those picked and then zeros.
   LAYERCAST_INLINE static void pick(const std::uint8_t* from, std::uint64_t picked,
                                     std::uint8_t* to) {
