@@ -114,22 +114,34 @@ void refuse_several_tracks(const Path& given, const nlohmann::json& streams) {
   throw BadInput(text);
 }
 
+std::uint64_t bytes_of(const nlohmann::json& packet) {
+  return to_number<std::uint64_t>(packet.value("size", "")).value_or(0);
+}
+
+// Of the video alone.
+nlohmann::json ask_ffprobe(const Path& file, const std::string& entries,
+                           std::vector<std::string> words = {}) {
+  const MemoryFile answer;
+  words.insert(words.end(),
+               {"-select_streams", "V", "-show_entries", entries + ":format=format_name,start_time",
+                "-of", "json=compact=1", "-o", ffmpeg_url(answer.path()), ffmpeg_url(file)});
+  const std::string errors =
+      run_tool("ffprobe", file, {.arguments = std::move(words), .shared = {answer.descriptor()}});
+  nlohmann::json found = nlohmann::json::parse(read_file(answer.path()));
+  if (!found.contains("format")) found["format"] = nlohmann::json::object();
+  refuse_damage(file, found["format"].value("format_name", ""), errors);
+  return found;
+}
+
 }  // namespace
 
 VideoTrack probe_video(const Path& file) {
-  const MemoryFile answer;
-  constexpr const char* kEntries =
-      "stream=id,codec_name,color_space,width,height,sample_aspect_ratio,r_frame_rate,"
-      "avg_frame_rate:stream_side_data=rotation,displaymatrix:"
-      "packet=pts_time,dts_time,pos,size,flags:format=format_name,start_time";
-  const std::string errors =
-      run_tool("ffprobe", file,
-               {.arguments = {"-select_streams", "V", "-show_entries", kEntries, "-of",
-                              "json=compact=1", "-o", ffmpeg_url(answer.path()), ffmpeg_url(file)},
-                .shared = {answer.descriptor()}});
-  nlohmann::json found = nlohmann::json::parse(read_file(answer.path()));
-  const nlohmann::json format = found.value("format", nlohmann::json::object());
-  refuse_damage(file, format.value("format_name", ""), errors);
+  nlohmann::json found =
+      ask_ffprobe(file,
+                  "stream=id,codec_name,color_space,width,height,sample_aspect_ratio,r_frame_rate,"
+                  "avg_frame_rate:stream_side_data=rotation,displaymatrix:"
+                  "packet=pts_time,dts_time,pos,size,flags");
+  const nlohmann::json format = found["format"];
   if (found["streams"].empty() || found["packets"].empty()) {
     throw BadInput(file.string() + " holds no video");
   }
@@ -150,14 +162,23 @@ VideoTrack probe_video(const Path& file) {
     track.is_flipped |= mirrors(more.value("displaymatrix", ""));
   }
   for (const nlohmann::json& packet : found["packets"]) {
-    track.bytes += to_number<std::uint64_t>(packet.value("size", "")).value_or(0);
+    track.bytes += bytes_of(packet);
     track.frames.push_back({.time_s = to_number<double>(packet.value("pts_time", "")),
                             .is_key = packet.value("flags", "").starts_with('K'),
                             .is_hidden = packet.value("flags", "").find('D') != std::string::npos,
                             .decoded_s = to_number<double>(packet.value("dts_time", "")),
-                            .position = to_number<std::int64_t>(packet.value("pos", ""))});
+                            .position = to_number<std::int64_t>(packet.value("pos", "")),
+                            .bytes = bytes_of(packet)});
   }
   return track;
+}
+
+// FFmpeg 5 does not list which frames its reader marks, but it can leave them out.
+std::uint64_t bytes_in_whole_frames(const Path& file) {
+  nlohmann::json found = ask_ffprobe(file, "packet=size", {"-fflags", "+discardcorrupt"});
+  std::uint64_t bytes = 0;
+  for (const nlohmann::json& packet : found["packets"]) bytes += bytes_of(packet);
+  return bytes;
 }
 
 std::size_t run_ffmpeg(const Path& file, std::vector<std::string> arguments) {
@@ -183,7 +204,7 @@ std::vector<PictureHashes> hashes_of_pictures(const std::vector<Path>& files, Da
     words.insert(words.end(), {"-noautorotate", "-i", ffmpeg_url(file)});
   for (std::size_t index = 0; index < files.size(); ++index) {
     words.insert(words.end(), {"-map", fmt::format("{}:V:0", index), "-fps_mode", "passthrough",
-                               "-autoscale", "0", "-pix_fmt", "yuv420p", "-f", "framehash", "-hash",
+                               "-noautoscale", "-pix_fmt", "yuv420p", "-f", "framehash", "-hash",
                                "murmur3", ffmpeg_url(answers[index].path())});
     launch.shared.push_back(answers[index].descriptor());
   }

@@ -18,6 +18,7 @@ struct CodedFrame {
   bool is_hidden = false;
   std::optional<double> decoded_s;
   std::optional<std::int64_t> position;  // In the file.
+  std::uint64_t bytes = 0;
 };
 
 // The one video track of a file.
@@ -45,6 +46,8 @@ struct VideoTrack {
 // These throw BadInput with FFmpeg's own last words if it refuses `file`, and MachineFailure if it
 // is not installed, is killed or runs out of room or memory.
 VideoTrack probe_video(const Path& file);
+// As VideoTrack::bytes, but without the frames of which the file has less than its container says.
+std::uint64_t bytes_in_whole_frames(const Path& file);
 // Returns how many frames it handed to its output.
 std::size_t run_ffmpeg(const Path& file, std::vector<std::string> arguments);
 // A hash of each picture that a player gets from a file alone, in the order of showing.

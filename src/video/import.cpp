@@ -232,7 +232,7 @@ ImportedVideo import_video(const std::vector<Path>& inputs, std::uint32_t segmen
   if (out.empty()) throw BadInput("--out needs the name of a directory");
   std::vector<VideoTrack> tracks(inputs.size());
   std::ranges::transform(inputs, tracks.begin(), probe_video);
-  std::ranges::for_each(tracks, refuse_cut_packet);
+  std::ranges::for_each(tracks, refuse_cut_container);
   std::ranges::stable_sort(tracks, {}, &VideoTrack::bytes);
   const std::vector<SegmentStarts> starts = segment_starts(tracks, segment_ms);
 

@@ -240,6 +240,90 @@ def test_a_cut_transport_stream_is_refused(
     assert [each for piece in pieces for each in pictures(piece)] == whole[: 25 - (kept <= 188)]
 
 
+VP9 = "libvpx-vp9 -deadline realtime -keyint_min 10"
+FRAGMENTS = "-movflags frag_every_frame+empty_moov"
+
+
+@pytest.mark.parametrize(
+    "name, codec, is_copied",
+    [
+        ("a.mp4", f"{VP9} {FRAGMENTS}", False),
+        ("a.avi", "ffv1", False),
+        ("a.ivf", VP9, True),
+        ("a.ivf", "libvpx -keyint_min 10", True),
+        ("a.avi", "mjpeg", True),
+        ("a.avi", "libtheora", True),
+        ("a.nut", f"{HEVC} -bf 0", True),
+    ],
+    ids=["fragments", "avi", "vp9", "vp8", "mjpeg", "theora", "hevc"],
+)
+def test_a_file_that_ends_inside_a_frame_is_refused(
+    layercast: Program, tmp_path: Path, name: str, codec: str, is_copied: bool
+) -> None:
+    """After a copy, the container is whole and only the frame itself shows the cut."""
+    if codec.split()[0] not in ffmpeg("-encoders"):
+        pytest.skip("needs an FFmpeg with that encoder")
+    video, out = clip(tmp_path / name, codec, width=256, seconds=2), tmp_path / "out"
+    layercast("import", video, "--out", tmp_path / "whole")
+    whole = pictures(video)
+    at, size = (int(probed(video, f"packet={entry}")[15]) for entry in ("pos", "size"))
+    os.truncate(video, at + size * 3 // 4)
+    if is_copied:
+        cut, video = video, tmp_path / "copy.mkv"
+        subprocess.run(["ffmpeg", "-nostdin", "-i", cut, "-c", "copy", video], check=True)
+    refusal = layercast("import", video, "--out", out, status=2).stderr
+    if codec == "mjpeg" and "damaged frame" in refusal:
+        return  # From FFmpeg 7 on, that decoder complains by itself.
+    assert "cut short" in refusal
+    layercast("import", *mended(refusal).values(), "--out", out)
+    pieces = sorted((out / "files").iterdir())
+    assert [each for piece in pieces for each in pictures(piece)] == whole[:15]
+
+
+def test_a_length_that_looks_like_a_start_code_is_no_damage(
+    layercast: Program, tmp_path: Path
+) -> None:
+    video = tmp_path / "a.mp4"
+    ffmpeg("-f", "lavfi", "-i", "testsrc2=s=64x32:r=10:d=2", "-g", FPS, "-qp", 42, video)
+    at = int(probed(video, "packet=pos")[FPS])
+    assert video.read_bytes()[at : at + 3] == b"\0\0\1"
+    layercast("import", video, "--out", tmp_path / "out")
+
+
+def test_a_superframe_at_the_end_is_no_cut(layercast: Program, tmp_path: Path) -> None:
+    """It holds a hidden frame and a shown one, and ends in their index."""
+    video, source = tmp_path / "a.ivf", clip(tmp_path / "source.mp4")
+    for turn in (1, 2):
+        ffmpeg(
+            "-y", "-i", source, "-c:v", "libvpx-vp9", "-pass", turn, "-passlogfile", video, video
+        )
+    data = video.read_bytes()
+    ends = accumulate((12 + int(size) for size in probed(video, "packet=size")), initial=32)
+    video.write_bytes(data[: next(end for end in ends if data[end - 1] >> 5 == 0b110)])
+    layercast("import", video, "--segment-ms", 3000, "--out", tmp_path / "out")
+
+
+def test_the_whole_frames_of_an_upright_video_stay_upright(
+    layercast: Program, tmp_path: Path
+) -> None:
+    video = turned(clip(tmp_path / "a.mp4", f"{H264} {FRAGMENTS} -bf 0"))
+    os.truncate(video, int(probed(video, "packet=pos")[25]) + 20)
+    (new,) = mended(layercast("import", video, "--out", tmp_path / "out", status=2).stderr).values()
+    assert probed(Path(new), "stream_side_data=rotation") == [-90]
+
+
+def test_no_switch_of_ffmpeg_7_is_given_a_value(layercast: Program, tmp_path: Path) -> None:
+    """FFmpeg 5 and 6 take one after these, and later ones take it for the name of an output."""
+    stand_in = tmp_path / "ffmpeg"
+    stand_in.write_text(
+        '#!/bin/sh\ncase "$*" in *" -autoscale "*|*" -autorotate "*) exit 1;; esac\n'
+        f'exec {shutil.which("ffmpeg")} "$@"\n'
+    )
+    stand_in.chmod(0o755)
+    words = [layercast.path, "import", clip(tmp_path / "a.mp4"), "--out", tmp_path / "out"]
+    subprocess.run(["env", f"PATH={tmp_path}:{os.environ['PATH']}", *map(str, words)], check=True)
+
+
 @pytest.mark.parametrize("tail", [bytes(1000), b"\x47\x1f\xff\x10"], ids=["padding", "null-packet"])
 def test_what_follows_a_whole_video_is_no_cut(
     layercast: Program, tmp_path: Path, tail: bytes
