@@ -9,7 +9,7 @@ from xml.etree import ElementTree
 import pytest
 
 from browser import MARKUP, PHONE, Browser
-from program import SMALL_CELL, Program, write_scenario
+from program import ROOT, SMALL_CELL, Program, write_scenario
 
 pytestmark = pytest.mark.needs(cores=2)
 
@@ -41,6 +41,7 @@ def test_every_choice_draws(grid: tuple[Path, Any], browser: Browser) -> None:
     browser.choose("budget", "80")
     choices = browser.texts("[name=Plot] option")
     assert {"Smallest budget", "Air rate", "Longest stall", "Packets sent"} <= set(choices)
+    assert [choice for choice in choices if not choice[0].isupper()] == []
     for index, choice in enumerate(choices):
         menu = "document.getElementsByName('Plot')[0]"
         browser.run(f"{menu}.selectedIndex = {index}; {menu}.dispatchEvent(new Event('change'))")
@@ -194,3 +195,46 @@ def test_every_prediction_says_that_it_leaves_events_out(
     saved = browser.download("Save SVG", tmp_path / "saved").read_text(encoding="utf-8")
     words = "".join(ElementTree.fromstring(saved).itertext())
     assert f"{caveat}, and measurements count them." in words
+
+
+def test_layers_go_by_their_streams_and_too_small_a_budget_is_marked(
+    layercast: Program, browser: Browser, tmp_path: Path
+) -> None:
+    scenario = ROOT / "tests/compat/scenarios/streams.toml"
+    found = layercast.json("sweep", scenario, "--vary", "budget=70,160", "--out", tmp_path)
+    assert [point["feasible"] for point in found["points"]] == [False, True]
+    with (tmp_path / "sweep.csv").open() as file:
+        assert next(csv.DictReader(file))["layers.3.stream"] == "goal"
+    browser.open(tmp_path / "sweep.html")
+    browser.choose("Plot", "Packets sent")
+    names = ["main 1", "main 2", "goal 1", "goal 2"]
+    with browser.download("Save CSV", tmp_path / "csv").open() as file:
+        rows = [(row["layers"], row["feasible"]) for row in csv.DictReader(file)]
+    assert rows == [(name, feasible) for feasible in ("false", "true") for name in names]
+    picture = ElementTree.parse(browser.download("Save SVG", tmp_path / "svg"))
+    assert {*names, "Budget too small"} <= set(picture.getroot().itertext())
+    assert len(picture.findall(".//*[@class='series']/*[@class='cross']")) == len(names)
+
+
+def test_a_hidden_series_frees_the_axis_and_a_refresh_keeps_all_choices(
+    grid: tuple[Path, Any], browser: Browser, tmp_path: Path
+) -> None:
+    def highest_mark() -> int:
+        marks = [text.replace(",", "") for text in browser.texts("section:first-of-type svg text")]
+        return max(int(mark) for mark in marks if mark.isdigit())
+
+    browser.open(grid[0])
+    browser.choose("Plot", "Rivals' smallest budget")
+    browser.choose("Scale", "linear")
+    browser.choose("coding.scheme", "plain")
+    before, series = highest_mark(), len(browser.texts(SERIES))
+    browser.driver.find_element("xpath", "//*[@class='entry toggles'][.='unicast']").click()
+    assert highest_mark() < before / 2 and len(browser.texts(SERIES)) == series - 1
+    assert "unicast" not in browser.download("Save SVG", tmp_path / "saved").read_text("utf-8")
+
+    shown = browser.text("section")
+    browser.driver.refresh()
+    browser.assert_sound()
+    assert browser.text("section") == shown
+    browser.driver.find_element("xpath", "//button[.='Show all series']").click()
+    assert highest_mark() == before

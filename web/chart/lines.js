@@ -7,9 +7,18 @@
  * @property {number} y NaN leaves a gap.
  * @property {[number, number]} [interval]
  * @property {string[]} [note] For the tooltip.
+ * @property {boolean} [crossed]
  */
 /** @typedef {{colour: string, symbol: object, dashes: string}} SeriesStyle */
-/** @typedef {{label: string, style: SeriesStyle, line: Dot[], measured: Dot[]}} Series */
+/**
+ * @typedef {object} Series
+ * @property {string} label
+ * @property {SeriesStyle} style
+ * @property {Dot[]} line
+ * @property {Dot[]} measured
+ * @property {boolean} [hidden] It then has only its entry in the legend.
+ * @property {() => void} [toggle] What pressing that entry does.
+ */
 
 const SERIES_COLOURS = 8;
 // D3's circle, square, triangle, diamond, cross, star and wye.
@@ -44,6 +53,11 @@ function marker({ colour, symbol }, place, measured) {
   });
 }
 
+/** @param {Pair} place */
+function crossAt(place) {
+  return shape("path.cross", { d: "M-6,-6L6,6M-6,6L6,-6", transform: `translate(${place})` });
+}
+
 /** @param {SeriesStyle} style @param {string} d @param {number} width */
 function seriesLine({ colour, dashes }, d, width = 2) {
   return shape("path", { d, fill: "none", stroke: colour, "stroke-dasharray": dashes,
@@ -69,6 +83,9 @@ function drawSeries(area, { style, line, measured }, width) {
   const stride = Math.ceil(line.length / MOST_MARKERS_ON_A_LINE);
   const group = shape("g.series", {},
     seriesLine(style, d3.line().defined(drawn)(line.map(place)) ?? "", width));
+  for (const dot of [...line, ...measured]) {
+    if (dot.crossed && drawn(place(dot))) group.append(crossAt(place(dot)));
+  }
   line.forEach((dot, index) => {
     const alone = [index - 1, index + 1].every((at) => !line[at] || !drawn(place(line[at])));
     if (dot.note && drawn(place(dot)) && (alone || dot.y === 0 || index % stride === 0)) {
@@ -93,23 +110,30 @@ function seriesEntry({ label, style, line }) {
 }
 
 /**
- * Pointing at a legend's entry fades the other series.
+ * Pointing at a legend's entry fades the other series. `cross` says what a crossed dot means.
  * @param {{x: Axis, y: Axis, series: Series[], limit?: {value: number, label: string},
- *          height: number}} plot
+ *          cross?: string, height: number}} plot
  * @returns {Drawing}
  */
-function lineDrawing({ series, limit, ...layout }) {
+function lineDrawing({ series: all, limit, cross = "", ...layout }) {
+  const series = all.filter(({ hidden }) => !hidden);
+  const listed = all.length > 1 && all.length <= MOST_IN_LEGEND ? all : [];
   return (width) => {
     const area = plotArea(width, layout);
     const groups = series.map((one, index) =>
       drawSeries(area, one, lineWidth(area, series, index)));
-    const listable = series.length > 1 && series.length <= MOST_IN_LEGEND;
-    const key = legend(listable ? series.map(seriesEntry) : [], area.end + 8, width, 32);
+    const crosses = groups.some((group) => group.querySelector(".cross"))
+      ? [{ label: cross, sample: crossAt([0, 0]) }] : [];
+    const key = legend([...listed.map(seriesEntry), ...crosses], area.end + 8, width, 32);
     const single = (/** @type {number} */ chosen) => groups.forEach((group, index) =>
       group.classList.toggle("faded", chosen >= 0 && index !== chosen));
-    key.items.forEach((item, index) => {
-      item.addEventListener("pointerenter", () => single(index));
-      item.addEventListener("click", () => single(index));
+    listed.forEach((one, index) => {
+      const item = key.items[index];
+      const singleOut = () => single(series.indexOf(one));
+      item.classList.toggle("struck", one.hidden === true);
+      item.classList.toggle("toggles", one.toggle !== undefined);
+      item.addEventListener("pointerenter", singleOut);
+      item.addEventListener("click", one.toggle ?? singleOut);
       item.addEventListener("pointerleave", () => single(-1));
     });
 

@@ -1,6 +1,8 @@
 // Saves a plot as a picture or as a table.
 "use strict";
 
+/** @typedef {string | number | boolean | null} Cell */
+
 const EXPORT_WIDTH = 900;
 const EXPORT_MARGIN = 16;
 const PAINT = ["fill", "stroke", "stroke-width", "stroke-dasharray", "font-size", "font-weight",
@@ -52,12 +54,12 @@ function svgText(draw, title, captions) {
 
 /**
  * Text that a spreadsheet would take for a formula gets an apostrophe in front, as in sweep.csv.
- * @param {(string | number | null)[][]} rows
+ * @param {Cell[][]} rows
  */
 function csvText(rows) {
   // A spreadsheet that splits at one of these takes no notice of our quotes.
   const formula = /(?<=^|[;\t\r\n])(?=[ "]*[=+\-@\t\r])/g;
-  const cell = (/** @type {string | number | null} */ value) => (typeof value === "string"
+  const cell = (/** @type {Cell} */ value) => (typeof value === "string"
     ? `"${value.replace(formula, "'").replaceAll('"', '""')}"`
     : value ?? "");
   return rows.map((row) => `${row.map(cell).join(",")}\n`).join("");

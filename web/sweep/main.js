@@ -1,7 +1,6 @@
 // The page of a sweep: a plot of the reader's choice, the usual ones, and a table of the points.
 "use strict";
 
-const MOST_SETTINGS_AT_FIRST = 16;
 const LIST_TITLES = {
   "": "The whole cell", groups: "Each group", layers: "Each layer", compare: "Each rival",
 };
@@ -64,13 +63,20 @@ function sweepHeader(sweep, menus) {
     element("div.menus", ...menus));
 }
 
+/** @param {SweepPoint} point */
+function packetsCell({ layers }) {
+  return element("span", ...[...d3.group(layers, ({ stream }) => stream)].map(([stream, own]) =>
+    element("div", ...(stream === undefined ? [] : [named(stream), ": "]),
+      own.map(({ packets }) => packets).join(" + "))));
+}
+
 /** @param {SweepFindings} sweep */
 function pointsCard(sweep) {
   const rows = sweep.points.map((point) => [
     ...sweep.keys.map((key) => named(`${point.values[key]}`)),
     point.feasible ? "yes" : element("span.bad", "no"),
     named(point.limiting_group ?? ""),
-    point.layers.map((layer) => layer.packets).join(" + "),
+    packetsCell(point),
     point.min_budget === null ? "none" : commas(point.min_budget),
     kbps(point.video_kbps),
     kbps(point.mean_kbps),
@@ -86,50 +92,39 @@ function pointsCard(sweep) {
     table(headings, rows, sweep.keys.length + 3));
 }
 
-/**
- * The last keys are held at their first values, until few enough settings are left to tell apart.
- * @param {SweepFindings} sweep
- * @returns {SweepView}
- */
-function firstView({ keys: [against, ...free], points }) {
-  const held = new Map();
-  while (new Set(points.map((point) => settingOf(point, free))).size > MOST_SETTINGS_AT_FIRST) {
-    const key = free.pop() ?? "";
-    held.set(key, `${points[0].values[key]}`);
-  }
-  return { against, held };
-}
-
 /** @param {SweepFindings} sweep */
 function sweepMain(sweep) {
   const quantities = quantitiesOf(sweep);
   const choices = quantities.map(({ title, list }) =>
     ({ text: title, heading: LIST_TITLES[list ?? ""] }));
   const points = pointsCard(sweep);
-  const view = firstView(sweep);
-  // Rivals come first, and the smallest budget does not change with the budget.
-  const telling = quantities.filter(({ featured, predicted }) =>
-    featured && (view.against !== "budget" || predicted !== "min_budget"));
-  let chosen = telling.find(({ list }) => list === "compare") ?? telling[0];
-  let log = false;
+  let view = viewInAddress(sweep, quantities);
 
-  const redraw = () => show(
+  const draw = () => show(
     sweepHeader(sweep, [
-      menu("Plot", choices, quantities.indexOf(chosen), (index) => {
-        chosen = quantities[index];
-        log = chosen.unit === SHARE;
+      menu("Plot", choices, quantities.indexOf(view.plot), (index) => {
+        view.plot = quantities[index];
+        view.log = startsLogarithmic(view.plot);
         redraw();
       }),
-      menu("Scale", [{ text: "linear" }, { text: "logarithmic" }], Number(log), (index) => {
-        log = index > 0;
+      menu("Scale", [{ text: "linear" }, { text: "logarithmic" }], Number(view.log), (index) => {
+        view.log = index > 0;
         redraw();
       }),
       ...keyMenus(sweep, view, redraw),
     ]),
-    plotCard(sweep, view, chosen, { log, height: 340 }),
-    ...quantities.filter((one) => one.featured && one !== chosen).map((one) =>
-      half(plotCard(sweep, view, one, { log: one.unit === SHARE, height: 220 }))),
+    plotCard(sweep, view, view.plot, { log: view.log, height: 340 }, redraw),
+    ...quantities.filter((one) => one.featured && one !== view.plot).map((one) =>
+      half(plotCard(sweep, view, one, { log: startsLogarithmic(one), height: 220 }, redraw))),
     points,
   );
-  redraw();
+  const redraw = () => {
+    keepInAddress(view);
+    draw();
+  };
+  addEventListener("hashchange", () => {
+    view = viewInAddress(sweep, quantities);
+    draw();
+  });
+  draw();
 }

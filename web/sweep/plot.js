@@ -9,6 +9,8 @@
  * @property {number | null} predicted
  * @property {number | null} measured
  * @property {(number | null)[]} interval
+ * @property {boolean} feasible Whether the point's budget is enough, for the rival if it is one.
+ * @property {boolean} hidden
  */
 
 /** @param {SweepPoint} point @param {string[]} keys */
@@ -17,12 +19,20 @@ function settingOf(point, keys) {
 }
 
 /**
+ * A group, layer or rival is hidden at all its settings.
+ * @param {{entry: string, setting: string}} reading
+ */
+function hidingName({ entry, setting }) {
+  return entry || setting;
+}
+
+/**
  * @param {SweepFindings} sweep @param {SweepView} view @param {Quantity} quantity
  * @returns {Reading[]}
  */
-function readingsOf(sweep, { against, held }, quantity) {
+function readingsOf(sweep, { against, held, hidden }, quantity) {
   const free = sweep.keys.filter((key) => key !== against && !held.has(key));
-  return sweep.points
+  const readings = sweep.points
     .filter((point) => [...held].every(([key, value]) => `${point.values[key]}` === value))
     .flatMap((point) => entriesOf(point, quantity.list).map(([entry, fields]) => {
       const read = (field = "") => {
@@ -36,12 +46,18 @@ function readingsOf(sweep, { against, held }, quantity) {
         predicted: read(quantity.predicted),
         measured: read(quantity.measured),
         interval: INTERVAL_FIELDS.map((field) => (quantity.unit === SHARE ? read(field) : null)),
+        feasible: quantity.list === "compare" && entry !== "layered"
+          ? (read("min_budget") ?? Infinity) <= point.budget : point.feasible,
       };
     }));
+  // What was hidden in other plots may be all that this one has.
+  const hasRest = readings.some((one) => !hidden.has(hidingName(one)));
+  return readings.map((one) => ({ ...one, hidden: hasRest && hidden.has(hidingName(one)) }));
 }
 
 /** @param {Reading} reading @param {string} against @param {string} unit */
-function readingNote({ point, predicted, measured, interval: [low, high] }, against, unit) {
+function readingNote(reading, against, unit) {
+  const { point, predicted, measured, interval: [low, high], feasible } = reading;
   const text = (/** @type {number} */ value) =>
     (unit === SHARE ? finePercent(value) : `${figure(value)} ${unit}`);
   return [
@@ -49,7 +65,7 @@ function readingNote({ point, predicted, measured, interval: [low, high] }, agai
     ...(predicted === null ? [] : [`Predicted: ${text(predicted)}`]),
     ...(measured === null ? [] : [`Measured: ${text(measured)}`]),
     ...(low === null || high === null ? [] : [`95% interval: ${text(low)} – ${text(high)}`]),
-    ...(point.feasible ? [] : ["Its budget is too small for the promises."]),
+    ...(feasible ? [] : ["Its budget is too small for the promises."]),
   ];
 }
 
@@ -59,9 +75,10 @@ function readingNote({ point, predicted, measured, interval: [low, high] }, agai
  * @param {Quantity} quantity
  * @param {string} against
  * @param {(point: SweepPoint) => number} place
+ * @param {(name: string) => void} [toggle] Hides a series, or shows it again.
  * @returns {Series[]}
  */
-function seriesOf(readings, quantity, against, place) {
+function seriesOf(readings, quantity, against, place, toggle) {
   const entries = [...new Set(readings.map(({ entry }) => entry))];
   const settings = [...new Set(readings.map(({ setting }) => setting))];
   const crossed = entries.length > 1 && entries.length <= SERIES_COLOURS &&
@@ -76,6 +93,7 @@ function seriesOf(readings, quantity, against, place) {
       y: reading[kind] ?? NaN,
       interval: [reading.interval[0] ?? NaN, reading.interval[1] ?? NaN],
       note: readingNote(reading, against, quantity.unit),
+      crossed: !reading.feasible,
     }));
     const form = settings.indexOf(setting);
     const measured = dots("measured");
@@ -84,6 +102,8 @@ function seriesOf(readings, quantity, against, place) {
       style: crossed ? seriesStyle(entries.indexOf(entry), form, form) : seriesStyle(index),
       line: quantity.predicted ? dots("predicted") : measured.map(({ x, y }) => ({ x, y })),
       measured,
+      hidden: own[0].hidden,
+      toggle: toggle && (() => toggle(hidingName(own[0]))),
     };
   });
 }
@@ -91,8 +111,9 @@ function seriesOf(readings, quantity, against, place) {
 /**
  * @param {Reading[]} readings @param {Quantity} quantity @param {string} against
  * @param {{log: boolean, height: number}} look A share's logarithmic axis counts its nines.
+ * @param {(name: string) => void} [toggle] Without it, hidden series are not even listed.
  */
-function sweepDrawing(readings, quantity, against, { log, height }) {
+function sweepDrawing(readings, quantity, against, { log, height }, toggle) {
   const values = [...new Set(readings.map(({ point }) => point.values[against]))];
   const numeric = values.every((value) => typeof value === "number");
   const place = (/** @type {SweepPoint} */ point) =>
@@ -101,8 +122,8 @@ function sweepDrawing(readings, quantity, against, { log, height }) {
   const { limit: label, unit } = quantity;
   const limits = new Set(label ? readings.map(({ point }) => point[label]) : []);
   const limit = label && limits.size === 1 ? { label, value: [...limits][0] } : undefined;
-  const heights = readings.flatMap(({ predicted, measured, interval }) =>
-    [predicted, measured, interval[0]].flatMap((value) => value ?? []));
+  const heights = readings.flatMap(({ predicted, measured, interval, hidden }) =>
+    (hidden ? [] : [predicted, measured, interval[0]].flatMap((value) => value ?? [])));
   if (limit) heights.push(limit.value);
   const shareAxis = () => (log
     ? ninesAxis("Share of segments", heights)
@@ -111,7 +132,9 @@ function sweepDrawing(readings, quantity, against, { log, height }) {
     x: numeric ? numberAxis(against, values.map(Number)) : nameAxis(against, values.map(String)),
     y: unit === SHARE ? shareAxis()
       : log ? logAxis(unit, heights) : numberAxis(unit, [0, ...heights]),
-    series: seriesOf(readings, quantity, against, place),
+    series: seriesOf(readings, quantity, against, place, toggle)
+      .filter(({ hidden }) => toggle || !hidden),
+    cross: "Budget too small",
     limit,
     height,
   });
@@ -119,7 +142,7 @@ function sweepDrawing(readings, quantity, against, { log, height }) {
 
 /** @param {SweepFindings} sweep @param {Reading[]} readings @param {Quantity} quantity */
 function readingsCsv(sweep, readings, { list, predicted, measured }) {
-  /** @type {[heading: string, cell: (reading: Reading) => string | number | null][]} */
+  /** @type {[heading: string, cell: (reading: Reading) => Cell][]} */
   const columns = sweep.keys.map((key) => [key, ({ point }) => point.values[key]]);
   if (list) columns.push([list, ({ entry }) => entry]);
   if (predicted) columns.push([predicted, (reading) => reading.predicted]);
@@ -129,6 +152,7 @@ function readingsCsv(sweep, readings, { list, predicted, measured }) {
   if (readings.some(({ interval }) => interval[0] !== null)) {
     INTERVAL_FIELDS.forEach((field, end) => columns.push([field, ({ interval }) => interval[end]]));
   }
+  columns.push(["feasible", ({ feasible }) => feasible]);
   return csvText([columns.map(([heading]) => heading),
     ...readings.map((reading) => columns.map(([, cell]) => cell(reading)))]);
 }
@@ -136,10 +160,18 @@ function readingsCsv(sweep, readings, { list, predicted, measured }) {
 /**
  * @param {SweepFindings} sweep @param {SweepView} view @param {Quantity} quantity
  * @param {{log: boolean, height: number}} look
+ * @param {() => void} redraw
  */
-function plotCard(sweep, view, quantity, look) {
-  const readings = readingsOf(sweep, view, quantity);
-  const draw = sweepDrawing(readings, quantity, view.against, look);
+function plotCard(sweep, view, quantity, look, redraw) {
+  const all = readingsOf(sweep, view, quantity);
+  const readings = all.filter(({ hidden }) => !hidden);
+  const draw = sweepDrawing(all, quantity, view.against, look, (name) => {
+    if (!view.hidden.delete(name) && readings.some((one) => hidingName(one) !== name)) {
+      view.hidden.add(name);
+    }
+    redraw();
+  });
+  const series = new Set(all.map(({ entry, setting }) => entry + setting)).size;
   const title = `${quantity.title} against ${view.against}`;
   const ofBudgets = /^(min|peak)_budget/.test(quantity.predicted ?? "");
   const gaps = ofBudgets && readings.some(({ predicted }) => predicted === null);
@@ -150,7 +182,7 @@ function plotCard(sweep, view, quantity, look) {
     quantity.about,
     ofBudgets && sweep.belief,
     [...view.held].map(([key, value]) => `With ${key} = ${value}.`),
-    new Set(readings.map(({ entry, setting }) => entry + setting)).size > MOST_IN_LEGEND &&
+    series > MOST_IN_LEGEND &&
       "There are too many series for a legend: point at one, or hold a key at one value.",
     gaps && "Where a line has no point, no budget is enough.",
     zeros && "Zeros lie on a line of their own, below the logarithmic scale.",
@@ -159,11 +191,19 @@ function plotCard(sweep, view, quantity, look) {
       `Predictions leave the events out${isMeasured ? ", and measurements count them" : ""}.`,
   ].flat().filter(Boolean).join(" ");
 
+  const showAll = () => {
+    view.hidden.clear();
+    redraw();
+  };
   const file = title.toLowerCase().replace(/[^a-z0-9]+/g, "-");
   const captions = [about, `Options: ${sweep.options.join(" ")}`];
   return card(title, about, chart(title, draw), element("p.saves",
     button("Save SVG", () => download(`${file}.svg`, "image/svg+xml",
-      svgText(draw, `${sweep.name}: ${title}`, captions))),
+      svgText(sweepDrawing(all, quantity, view.against, look), `${sweep.name}: ${title}`,
+        captions))),
     button("Save CSV", () =>
-      download(`${file}.csv`, "text/csv", readingsCsv(sweep, readings, quantity)))));
+      download(`${file}.csv`, "text/csv", readingsCsv(sweep, readings, quantity))),
+    readings.length < all.length ? button("Show all series", showAll)
+      : series > 1 && series <= MOST_IN_LEGEND
+        ? element("span.quiet", "Click a name to hide its series.") : ""));
 }

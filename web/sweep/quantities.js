@@ -35,6 +35,9 @@ const KNOWN_QUANTITIES = [
     about: "The chance that a run breaks a promise by bad luck." },
   { title: "Decoding work", unit: "multiply-adds", predicted: "mean_multiply_adds", featured: true,
     about: "Packets multiplied and added, by one phone in the segment that needs most." },
+  { title: "Budget", unit: "slots", predicted: "budget", about: "What the point was given." },
+  { title: "Promise", unit: SHARE, predicted: "promise",
+    about: "How often each group must reach its target." },
   { title: "CPU", unit: "microseconds", measured: "measured_cpu_us",
     about: "All of the simulation's time, for each phone and segment." },
 
@@ -69,16 +72,27 @@ const KNOWN_QUANTITIES = [
   { list: "layers", title: "Source packets", unit: "packets", predicted: "source_packets" },
   { list: "layers", title: "FEC overhead", unit: "of the source packets",
     predicted: "fec_overhead" },
+  { list: "layers", title: "Copies of each source packet", unit: "copies", predicted: "copies",
+    about: "How often the video's own packets are sent unmixed." },
+  { list: "layers", title: "Density of the code", unit: "of the source packets",
+    predicted: "density", about: "How many of them a repair packet mixes." },
+  { list: "layers", title: "Size of the code's field", unit: "elements", predicted: "field",
+    about: "With 2, repair packets are made by XOR alone." },
+  { list: "layers", title: "Groups of source packets", unit: "groups", predicted: "groups",
+    about: "A repair packet of one group is quick to decode." },
+  { list: "layers", title: "Dense repair packets", unit: "packets", predicted: "globals",
+    about: "Those that mix the whole layer, beside its XOR rows or its groups' rows." },
+  { list: "layers", title: "Source packets in an XOR row", unit: "packets", predicted: "weight" },
 
   { list: "compare", title: "Rivals' smallest budget", unit: "slots", predicted: "min_budget",
-    featured: true, about: "The slots that each way of sending says it needs." },
+    featured: true, log: true, about: "The slots that each way of sending says it needs." },
   { list: "compare", title: "Rivals' mean bitrate", unit: "kbit/s", predicted: "mean_kbps",
     featured: true, about: "What the mean phone gets, at the point's budget." },
   { list: "compare", title: "Rivals' worst phone", unit: SHARE, predicted: "worst_success",
     limit: "promise", featured: true, about: "Its chance of the quality promised to its group." },
-  { list: "compare", title: "Rivals' bandwidth", unit: "MHz", predicted: "mhz" },
+  { list: "compare", title: "Rivals' bandwidth", unit: "MHz", predicted: "mhz", log: true },
   { list: "compare", title: "Rivals' share of the carrier", unit: "of the carrier",
-    predicted: "carrier_share" },
+    predicted: "carrier_share", log: true },
   { list: "compare", title: "Overhead of block FEC", unit: "of the source packets",
     predicted: "overhead" },
   { list: "compare", title: "Unicast slots for a phone", unit: "slots",
@@ -91,6 +105,15 @@ const KNOWN_QUANTITIES = [
 const INTERVAL_FIELDS = ["measured_low", "measured_high"];
 
 /**
+ * Such as "layer 2", or among several streams "goal-cam 2".
+ * @param {SweepPoint} point @param {number} index
+ */
+function layerName({ layers }, index) {
+  const { stream } = layers[index];
+  return `${stream ?? "layer"} ${1 + index - layers.findIndex((one) => one.stream === stream)}`;
+}
+
+/**
  * The parts of a point that have a quantity, by their names.
  * @param {SweepPoint} point
  * @param {Quantity["list"]} list
@@ -99,7 +122,7 @@ const INTERVAL_FIELDS = ["measured_low", "measured_high"];
 function entriesOf(point, list) {
   if (!list) return [["", point]];
   return (point[list] ?? []).map((entry, index) =>
-    [list === "layers" ? `layer ${index + 1}` : `${entry.name}`, entry]);
+    [list === "layers" ? layerName(point, index) : `${entry.name}`, entry]);
 }
 
 /**

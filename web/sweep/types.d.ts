@@ -13,7 +13,7 @@ interface SweepPoint extends SweepFields {
   mean_kbps: number;
   video_kbps: number;
   bytes_kept?: number;
-  layers: (SweepFields & { packets: number })[];
+  layers: (SweepFields & { packets: number; stream?: string })[];
   groups: SweepFields[];
   compare?: SweepFields[];
   verdict?: string;
@@ -46,10 +46,17 @@ interface Quantity {
   limit?: "budget" | "promise";
   // Whether it has a plot of its own, and is not only a choice.
   featured?: boolean;
+  // Whether its scale is logarithmic at first. A share's always is.
+  log?: boolean;
 }
 
-// What the reader has chosen for all plots.
+// What the reader has chosen.
 interface SweepView {
+  // The first plot, and its scale.
+  plot: Quantity;
+  log: boolean;
+  // The series that are left out of all plots, by their entries or else by their settings.
+  hidden: Set<string>;
   // The key along the level axis.
   against: string;
   // Those of the other keys that are held at one value.

@@ -69,7 +69,10 @@ Json predictions_json(const Planner& planner, const Assessment& found) {
                   {"worst_cut", trimmed->worst_cut}});
   }
   for (const LayerAllocation& layer : found.limiting.allocation.layers) {
+    const Video& video = scenario.video;
+    const std::size_t stream = video.stream_of(point["layers"].size());
     point["layers"].push_back(layer_json(scenario, layer));
+    if (video.streams.size() > 1) point["layers"].back()["stream"] = video.streams[stream].name;
   }
   // What phones will see, which need not be what the planner was told.
   const auto& groups = found.with_bursts ? found.with_bursts->groups : found.groups;
