@@ -7,6 +7,8 @@
 #include <cmath>
 
 #include "cli/table.h"
+#include "results/verdict/missing_results.h"
+#include "results/verdict/stream_costs.h"
 #include "results/verdict/words.h"
 
 namespace layercast::inline cli {
@@ -36,8 +38,8 @@ std::string told(const ChannelEvent& event, const EventCost& cost, const Scenari
                      with_commas(std::llround(*cost.usual_missed)));
 }
 
-std::string told(const std::optional<FaultCost>& cost) {
-  if (!cost) return "nothing";
+std::string told(const std::optional<FaultCost>& cost, bool lacks_results) {
+  if (!cost) return lacks_results ? "not known: results of that time are missing" : "nothing";
   NamedCounts harm = named_counts<Absence>(cost->absences);
   std::ranges::copy(named_counts<Cause>(cost->causes), std::back_inserter(harm));
   if (cost->unreported > 0) harm.emplace_back("unreported", cost->unreported);
@@ -51,6 +53,7 @@ std::string told(const std::optional<FaultCost>& cost) {
     text += fmt::format(", shared with {}{}", others > kPartnersNamed ? "over " : "",
                         counted(std::min(others, kPartnersNamed), "other fault"));
   }
+  if (lacks_results && cost->unreported == 0) text += "; perhaps more, as results are missing";
   return text;
 }
 
@@ -75,10 +78,23 @@ void print_events(const Scenario& scenario, const Totals& totals) {
   fmt::print("{}\n", fmt::join(costs, "\n"));
 }
 
-void print_faults(const Verdict& verdict) {
+void print_streams(const Scenario& scenario, const Verdict& verdict) {
+  std::vector<Row> rows{{"Stream", "Of the phones", "Of the air", "Mean slots a segment"}};
+  const auto rounded = [](double share) { return fmt::format("{:.1f}%", 100 * share); };
+  for (const StreamCost& stream : stream_costs(scenario, verdict)) {
+    rows.push_back({stream.name, rounded(stream.audience), rounded(stream.air_share),
+                    with_commas(std::llround(stream.mean_slots))});
+  }
+  if (rows.size() == 1) return;
+  fmt::print("\n");
+  print_table(rows);
+}
+
+void print_faults(const Scenario& scenario, const Verdict& verdict) {
   const std::vector<NodeEvent>& faults = verdict.log.events;
   if (faults.empty() && !verdict.unexplained) return;
   std::vector<Row> rows{{"Fault", "Cost"}};
+  const std::vector<bool> lacking = faults_lacking_results(scenario, verdict);
   std::size_t unlisted = 0;
   for (std::size_t index = 0; index < faults.size(); ++index) {
     const bool of_no_interest = faults.size() > kFaultsListed && !verdict.fault_costs[index];
@@ -88,10 +104,10 @@ void print_faults(const Verdict& verdict) {
     }
     const NodeEvent& fault = faults[index];
     rows.push_back({fmt::format("At {:.1f} s, {}: {}", fault.at_s, fault.node, fault.what),
-                    told(verdict.fault_costs[index])});
+                    told(verdict.fault_costs[index], lacking[index])});
   }
   if (unlisted > 0) rows.push_back({fmt::format("{} more", unlisted), "see the page, or --json"});
-  if (verdict.unexplained) rows.push_back({"No known fault", told(verdict.unexplained)});
+  if (verdict.unexplained) rows.push_back({"No known fault", told(verdict.unexplained, false)});
   fmt::print("\n");
   print_table(rows, 2);
 }

@@ -7,6 +7,7 @@
 namespace layercast::inline cli {
 
 void print_events(const Scenario& scenario, const Totals& totals);
-void print_faults(const Verdict& verdict);
+void print_streams(const Scenario& scenario, const Verdict& verdict);
+void print_faults(const Scenario& scenario, const Verdict& verdict);
 
 }  // namespace layercast::inline cli

@@ -9,6 +9,7 @@
 #include "cli/table.h"
 #include "cli/verdict_costs.h"
 #include "core/scenario/wording.h"
+#include "results/export/cost_json.h"
 #include "results/verdict/words.h"
 
 namespace layercast::inline cli {
@@ -109,7 +110,7 @@ void add_cluster_facts(std::vector<Row>& facts, const RunSettings& settings,
                                 counted(measured.retried, "outcome"))});
   }
   add_times(facts, "Decoded", measured.decode_times, "after the segment's end");
-  add_times(facts, "Latency", measured.latencies, "from a segment's last slot to the decode");
+  add_times(facts, "Decode time", measured.latencies, "from a segment's last slot to the decode");
   add_times(facts, "Feed delay", measured.feed_delays, "from a tower to a host");
   add_times(facts, "Acknowledged", measured.acknowledgement_times, "after sealing");
 }
@@ -127,6 +128,8 @@ void print_facts(const RunSettings& settings, const Verdict& verdict) {
                                       : counted(settings.hosts - settings.left_out.size(), "host"),
                    counted(settings.assignment().most_phones_per_process(), "phone"))},
       {"Mean bitrate", with_commas(std::llround(all.mean_kbps())) + " kbit/s"},
+      {"Viewer's delay", fmt::format("at most {:g} s, from the encoder to a segment's deadline",
+                                     1e-3 * static_cast<double>(viewer_delay_ms(scenario)))},
       {"Causes", listed(named_counts(verdict.totals.causes))}};
   if (!settings.simulated) add_cluster_facts(facts, settings, verdict);
 
@@ -157,8 +160,9 @@ void print_verdict(const RunSettings& settings, const Verdict& verdict) {
   fmt::print("\n");
   print_groups(scenario, verdict);
   print_viewers(scenario, verdict.totals);
+  print_streams(scenario, verdict);
   print_events(scenario, verdict.totals);
-  print_faults(verdict);
+  print_faults(scenario, verdict);
   fmt::print("\n");
   print_facts(settings, verdict);
   if (!verdict.notes.empty()) fmt::print("\n{}\n", fmt::join(verdict.notes, "\n"));

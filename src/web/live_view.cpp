@@ -75,7 +75,8 @@ class LiveView::Server {
   }
 
   PageAnswer page_at(const std::string& path) {
-    if (path == "/") return {.type = "text/html; charset=utf-8", .body = report_page(latest(0s))};
+    if (path == "/")
+      return {.type = "text/html; charset=utf-8", .body = report_page(located(latest(0s)))};
     if (path == "/data" || path == "/next") {
       return {.type = "application/json",
               .body = json_text(latest(path == "/next" ? kPollTime : 0s))};
@@ -84,6 +85,12 @@ class LiveView::Server {
       return {.type = "text/javascript", .body = std::string(assets().at("live/worker.js"))};
     }
     return {.status = PageAnswer::kNotFound};
+  }
+
+  // For the commands that the page advises. A report on disk finds its own place.
+  Json located(Json data) const {
+    data["directory"] = directory_.string();
+    return data;
   }
 
   // The report as it stands after `wait`, or as soon as it has advanced or is final.
@@ -118,6 +125,7 @@ class LiveView::Server {
   }
 
   RunDirectory run_;
+  Path directory_ = std::filesystem::absolute(run_.path());
   std::mutex mutex_;
   std::condition_variable advanced_;
   ReportData report_{run_.settings(), Extent::kSoFar};

@@ -7,6 +7,7 @@
 #include "core/scenario/source.h"
 #include "results/export/cost_json.h"
 #include "results/export/verdict_json.h"
+#include "results/verdict/missing_results.h"
 #include "web/page.h"
 #include "web/report_plan.h"
 
@@ -104,7 +105,7 @@ Json ReportData::of(const Verdict& verdict) {
   data["live"] = extent_ == Extent::kSoFar;
   data["untried"] = extent_ == Extent::kSoFar ? "" : verdict.untried;
   data["segments_judged"] = verdict.totals.segments;
-  data["segments_cut_short"] = extent_ == Extent::kSoFar ? 0 : verdict.cut_short.count();
+  data["segments_cut_short"] = extent_ == Extent::kSoFar ? 0 : missing_end(verdict).count();
   data["segment_ms"] = scenario.segment_ms;
   data["deadline_ms"] = scenario.deadline_ms;
   data["layers"] = scenario.video.most_layers();
@@ -127,6 +128,7 @@ Json ReportData::of(const Verdict& verdict) {
   }
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     data["groups"][index]["bands"] = bands_json(scenario, verdict.totals.groups[index]);
+    data["groups"][index]["place"] = scenario.groups[index].place_name();
     data["groups"][index]["has_sinr"] = scenario.groups[index].loss.radio.has_value();
     data["groups"][index]["corrupted"] = verdict.totals.groups[index].judged.misses.corrupted;
     if (plan) data["groups"][index].update(predictions_[index]);

@@ -83,6 +83,13 @@ bool has_decision(const RunSettings& settings) {
   }
 }
 
+Json seats_json(const Planner& planner) {
+  Json layers = Json::array();
+  for (const LayerSeats& seats : seats_by_layer(planner))
+    layers.push_back({{"share", seats.share}, {"weakest_db", seats.weakest_db}});
+  return layers;
+}
+
 // In the steps of the page's other charts over time.
 Json needs_json(std::span<const std::uint32_t> needs) {
   const std::size_t stride = divide_up(needs.size(), kMaxTimeBuckets);
@@ -109,7 +116,7 @@ std::optional<RunPredictions> predict_run(const RunSettings& settings) {
                                  {"peak_budget", or_null(peaks.peak_budget)},
                                  {"video_headroom", or_null(video_headroom(planner))},
                                  {"most_video_headroom", kMostVideoHeadroom},
-                                 {"seat_shares", seat_shares(planner)}}};
+                                 {"seats", seats_json(planner)}}};
   found.peaks.update(carrier_json(scenario, peaks.min_budget));
   if (size_classes(scenario).size() == 1) {
     // The plan that the page shows may be an event's.

@@ -166,7 +166,12 @@ def test_the_page_leads_with_mhz_and_bearers_and_draws_quality_against_sinr(
     figures = browser.texts("header .figures > div")
     assert figures[:2] == [f"The promises need{plan['mhz']:.3g} MHz", "This run had6 MHz"]
     for index, layer in enumerate(plan["layers"]):
-        _, mode, overhead, seats = browser.texts(f"header tbody tr:nth-child({index + 1}) td")
+        cells = browser.texts(f"header tbody tr:nth-child({index + 1}) td")
+        _, mode, overhead, seats, sinr = cells
+        # The seats lie evenly from 0 to 20 dB.
+        assert float(sinr.removesuffix(" dB")) == pytest.approx(
+            20 - 20 * layer["seat_share"], abs=1
+        )
         assert mode == layer["mode"]
         assert float(overhead[:-1]) == pytest.approx(100 * layer["fec_overhead"], abs=0.06)
         assert float(seats[:-1]) == pytest.approx(100 * layer["seat_share"], abs=0.11)

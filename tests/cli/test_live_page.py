@@ -85,6 +85,7 @@ def test_it_follows_the_run_through_a_refresh_and_failed_polls(
 
         browser.run("window.real = fetch; fetch = () => Promise.reject(new TypeError())")
         await_that(lambda: browser.texts(".badge") == ["no contact"])
+        assert f"its report is {tmp_path}/run/report.html" in browser.text(".headline")
         browser.run("fetch = real")
         await_that(lambda: browser.texts(".badge") == ["on air"])
         first = browser.text(".headline")

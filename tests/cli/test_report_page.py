@@ -3,6 +3,7 @@
 import base64
 import json
 import re
+import shlex
 import shutil
 import sqlite3
 from contextlib import closing
@@ -70,8 +71,51 @@ def test_each_stream_and_place_has_its_row(reader: Reader, browser: Browser) -> 
     layers = " ".join(row[0] for row in browser.rows("The plan"))
     assert all(name in layers for name in ("main", "goal-cam", "tactics"))
     assert browser.rows("What each event cost")[0][0].endswith("planned")
+    visitors = sum(group["visitors"] for group in groups)
+    assert f"{visitors} phones moved to concourse" in browser.texts(".chart text")
+    strip = browser.texts("[aria-label^='A few slots'] text.strong")
+    assert strip == ["main", "goal-cam", "tactics"]
     browser.open(reader.page, PHONE)
     assert browser.clipped() == []
+
+
+def test_each_stream_costs_what_the_plan_command_says(
+    layercast: Program, reader: Reader, browser: Browser
+) -> None:
+    """Its sizes vary and its event is planned, so no one segment tells."""
+    scenario, varying = ROOT / "tests/compat/scenarios/streams.toml", "--set=stream.*.variation=0.3"
+    streams = reader.simulated(scenario.read_text(), varying)["streams"]
+    planned = layercast.json("plan", scenario, varying)["streams"]
+    told = layercast("report", reader.run).stdout
+    for own, plan, row in zip(streams, planned, browser.rows("What each stream cost"), strict=True):
+        assert own["air_share"] == pytest.approx(plan["air_share"])
+        assert row[0] == plan["name"] and abs(float(row[2][:-1]) - 100 * plan["air_share"]) < 0.06
+        assert re.search(f"{row[0]} +{row[1]} +{plan['air_share']:.1%} +{row[3]}", told)
+    assert 100 < sum(own["mean_slots"] for own in streams) <= 160
+
+
+def test_the_viewers_delay_is_told_and_no_decode_is_called_latency(
+    layercast: Program, reader: Reader, browser: Browser
+) -> None:
+    delay_ms = reader.stored("absences")["delay_ms"]
+    assert delay_ms == 2 * 500 + browser.data()["deadline_ms"]
+    assert f"Viewer's delay{delay_ms / 1000:g} s" in browser.texts("header .figures > div")
+    told = layercast("report", reader.run).stdout
+    assert f"Viewer's delay  at most {delay_ms / 1000:g} s" in told and "Latency" not in told
+
+
+def test_a_lone_group_is_called_one_and_a_command_names_the_run(
+    layercast: Program, browser: Browser, tmp_path: Path
+) -> None:
+    text = "budget = 20\nsegments = 50\nvideo.layer_packets = [10]\n"
+    text += '[[group]]\nname = "stands"\nphones = 100\ntarget_layer = 1\nloss = 0.2\n'
+    run = tmp_path / "Jo's 100% run #1"
+    layercast("simulate", write_scenario(tmp_path, text), "--out", run)
+    browser.open(run / "report.html")
+    assert "The group “stands” reached 99." in browser.text("header")
+    assert {"SINR", "FEC overhead"} <= set(browser.texts(".terms dt"))
+    (command,) = (text for text in browser.texts("code") if "explain" in text)
+    assert shlex.split(command)[2] == str(run)
 
 
 def test_the_budget_that_the_first_screen_advises_keeps_the_promise(
@@ -202,6 +246,29 @@ def test_ten_times_the_faults_make_at_most_ten_times_the_page(
     assert many.stat().st_size < 10 * few.stat().st_size
     browser.open(many)
     assert "Together with over 20 other faults: " in browser.text("#faults tbody tr:first-child")
+
+
+def test_a_fault_whose_results_are_missing_did_not_cost_nothing(
+    layercast: Program, reader: Reader, browser: Browser
+) -> None:
+    shutil.copytree(STORED / "silence", reader.run)
+    with closing(sqlite3.connect(reader.run / "outcomes.db")) as store, store:
+        store.execute("DELETE FROM reports WHERE segment >= 2")
+    told = layercast("report", reader.run, status=1).stdout
+    assert re.search("tower-2: pause +not known", told) and "nothing" not in told
+    assert all(
+        one["results_missing"] for one in layercast.json("report", reader.run, status=1)["events"]
+    )
+    browser.open(reader.page)
+    costs = {row[0].split(" at ")[0]: row[1] for row in browser.rows("What each fault cost")}
+    assert costs["tower-2 paused"] == "Not known: results of that time are missing."
+
+
+def test_a_page_on_air_claims_no_verdict(reader: Reader, browser: Browser) -> None:
+    reader.stored("absences")
+    browser.run("showReport({ ...arguments[0], live: true })", browser.data())
+    assert "of the outcomes were absent" in browser.text(".headline")
+    assert re.findall(".. verdict", browser.text("main")) == ["No verdict"]
 
 
 def test_missing_results_are_named(reader: Reader, browser: Browser) -> None:

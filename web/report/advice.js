@@ -4,14 +4,6 @@
 // A smaller fall of the mean bitrate may be the run's own chance.
 const NOTICED_FALL = 0.02;
 
-/**
- * As a shell reads it back.
- * @param {string} word
- */
-function shellWord(word) {
-  return /^[\w.=-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`;
-}
-
 /** @param {RunReport} report */
 function withinCarrier(report) {
   return report.carrier ? " within the carrier" : "";
@@ -88,7 +80,7 @@ function plannedFix(report) {
   if (report.advice_to_come) return ["The planner is searching for settings that would hold."];
   if (advice === null) {
     return ["The search for settings that would hold had not ended when this page was written. ",
-      code("layercast advise DIR"), " takes as long as it needs."];
+      commandOnRun("advise"), " takes as long as it needs."];
   }
   if (!advice || advice.budget === null) {
     return [`The planner finds no budget${withinCarrier(report)} that is enough: lower the ` +

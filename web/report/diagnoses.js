@@ -114,8 +114,12 @@ function machinesFailed(cause, report, groups) {
 const MACHINE_DIAGNOSES = new Map(Object.keys(MACHINE_TROUBLES).map((cause) =>
   [cause, (report, groups) => machinesFailed(cause, report, groups)]));
 
-/** @type {Record<string, Omit<Finding, "who">>} */
-const OTHER_REASONS = {
+function fetchCommand() {
+  return commandOnRun("report", "--cluster CLUSTER");
+}
+
+/** @type {() => Record<string, Omit<Finding, "who">>} */
+const otherReasons = () => ({
   two_plans: { why: ["Towers must agree on one plan for each segment, and did not."],
     fix: ["No setting mends this. Keep the run's directory, and report it as a bug."] },
   conflict: { why: ["Two copies of the same results differ."],
@@ -124,16 +128,16 @@ const OTHER_REASONS = {
     fix: ["Use more machines or fewer phones."] },
   unreported: { title: "What is missing",
     why: ["The run was cut short, or a machine could not deliver its results."],
-    fix: ["Run it again. On a cluster, ", code("layercast report DIR --cluster CLUSTER"),
+    fix: ["Run it again. On a cluster, ", fetchCommand(),
       " fetches late results."] },
   in_doubt: { why: ["These misses count only if the phones were present, and nothing can tell."],
-    fix: ["Rehearse again. On a cluster, ", code("layercast report DIR --cluster CLUSTER"),
+    fix: ["Rehearse again. On a cluster, ", fetchCommand(),
       " fetches late records."] },
   no_stored_plan: { why: ["The run's directory lacks plans, so nothing shows that each had one."],
-    fix: ["On a cluster, ", code("layercast report DIR --cluster CLUSTER"), " fetches them."] },
+    fix: ["On a cluster, ", fetchCommand(), " fetches them."] },
   lifted_fault: { why: ["The run was spared part of a fault, which might have broken it."],
     fix: ["Rehearse again, and leave ", code("layercast run"), " running."] },
   never_present: {
     why: ["Its hosts were away for the whole run, or none of its phones is within its coverage."],
     fix: ["Rehearse again with those hosts running, or with more phones."] },
-};
+});

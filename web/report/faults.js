@@ -59,7 +59,9 @@ function costSentences(report, cost) {
  * @param {RunReport} report @param {Fault} fault
  */
 function noCost(report, fault) {
-  if (!report.live) return "Nothing.";
+  if (!report.live) {
+    return fault.results_missing ? "Not known: results of that time are missing." : "Nothing.";
+  }
   const host = report.silent_hosts?.find(({ name }) => name === fault.node);
   if (host && fault.at_s >= secondsAt(report, host.since_segment)) {
     return "Not known yet: its phones are not reporting.";
@@ -77,6 +79,16 @@ function costCell(report, cost) {
     ...costSentences(report, cost));
 }
 
+/** @param {RunReport} report @param {Fault} fault */
+function faultCell(report, fault) {
+  if (!fault.cost) return element("span.quiet", noCost(report, fault));
+  const cell = costCell(report, fault.cost);
+  if (!report.live && fault.results_missing && fault.cost.unreported === 0) {
+    cell.append(" Perhaps more, as results are missing.");
+  }
+  return cell;
+}
+
 /**
  * Those that cost something come first.
  * @param {RunReport} report
@@ -90,7 +102,7 @@ function faultsCard(report) {
     .sort((one, other) => Number(!one.cost) - Number(!other.cost) || one.at_s - other.at_s)
     .map((fault) => [
       element("span.fault", faultName(fault), " ", element("span.quiet", span(fault))),
-      fault.cost ? costCell(report, fault.cost) : element("span.quiet", noCost(report, fault)),
+      faultCell(report, fault),
     ]);
   if (unexplained) {
     rows.unshift([element("span.fault", "No known fault"), costCell(report, unexplained)]);

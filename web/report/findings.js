@@ -84,7 +84,7 @@ function findingsOf(report) {
 
   const byKind = d3.group([...report.reasons.entries()], ([index]) => report.reason_kinds[index]);
   const others = [...byKind].filter(([kind]) => kind !== "short_group").map(([kind, reasons]) =>
-    ({ who: [reasons.map(([, text]) => text).join(" ")], ...OTHER_REASONS[kind] }));
+    ({ who: [reasons.map(([, text]) => text).join(" ")], ...otherReasons()[kind] }));
   return [...others, ...shortfalls];
 }
 

@@ -83,9 +83,10 @@ function headline(report) {
 /** @param {RunReport} report */
 function absenceWarning(report) {
   if (report.absent_share <= MANY_ABSENT) return "";
-  return element("strong.warning", ` ${report.verdict === "kept" ? "But" : "Also,"} ` +
-    `${percent(report.absent_share)} of the outcomes were `, term("absent"),
-  ", and the verdict says nothing of those.");
+  const opening = report.live ? "So far," : report.verdict === "kept" ? "But" : "Also,";
+  return element("strong.warning",
+    ` ${opening} ${percent(report.absent_share)} of the outcomes were `, term("absent"),
+    `, and ${report.live ? "the figures say" : "the verdict says"} nothing of those.`);
 }
 
 /** @param {RunReport} report */
@@ -132,7 +133,8 @@ function closestCall(report) {
   const costly = report.events.filter((fault) => fault.cost).length;
   return element("p",
     ...(lowest.share === 1 ? [`No phone${withinCoverage(report)} that was present missed it once.`]
-      : [report.groups.length > 1 ? "The lowest was " : "That is ", named(lowest.name), ", at ",
+      : [report.groups.length > 1 ? "The lowest group was “" : "The group “", named(lowest.name),
+        report.groups.length > 1 ? "”, at " : "” reached ",
         element("strong", percent(lowest.share)), "."]),
     ...deepestDip(report),
     ...(report.events.length === 0 ? [] : [" ",
@@ -185,6 +187,7 @@ function reportHeader(report) {
       [report.trimmed && report.trimmed.bytes_kept < 1 ? "Video, cut to the cap" : "Video",
         kbps(report.video_kbps)],
       ["Mean received", report.segments_judged > 0 ? kbps(report.mean_kbps) : NOTHING],
+      [term("delay", "Viewer's delay"), duration(report.delay_ms / 1000)],
     ]),
     ...bearerParts(report),
     ...(report.live ? [] : report.notes.map((note) => element("p.quiet", note))));

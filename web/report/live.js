@@ -22,8 +22,9 @@ function showLostContact() {
   document.querySelector("header")?.setAttribute("class", "incomplete");
   document.querySelector(".badge")?.replaceChildren("no contact");
   document.querySelector(".headline")?.replaceChildren(
-    "The run does not answer. These figures are old, and are not its verdict. Once it has " +
-      "stopped, this gives the verdict: ", code("layercast report DIR"));
+    "The run does not answer, so these figures are old. If it has ended, its report is ",
+    code(`${runDirectory}/report.html`), ". If it was killed, this writes one: ",
+    commandOnRun("report"));
 }
 
 /** @param {RunReport} report */

@@ -16,6 +16,7 @@ function showReport(report) {
     eventsCard(report),
     viewerCard(report),
     peaksCard(report),
+    streamsCard(report),
     planCard(report),
     qualityCard(report, true),
     qualityCard(report, false),
@@ -30,6 +31,7 @@ function showReport(report) {
 
 /** @param {RunReport} report */
 function reportMain(report) {
+  findDirectory(report);
   showReport(report);
   if (!isFinal(report)) followRun(report, showReport);
 }

@@ -20,7 +20,7 @@ function phoneCards(report) {
       phoneTable(report.worst_phones, ["Segments", "On target"], ({ reached, present }) =>
         [`${commas(reached)} of ${commas(present)}`, percent(reached / present)])),
     card("The longest runs of misses",
-      ["To replay one: ", code("layercast explain DIR --phone N --segment N")],
+      ["To replay one: ", commandOnRun("explain", "--phone N --segment N")],
       phoneTable(report.longest_misses, ["From segment", "In a row"], ({ longest_miss: miss }) =>
         [`${miss.first_segment}`, commas(miss.segments)])),
   ].map(half);

@@ -88,7 +88,8 @@ function scheduleDrawing(report, plan) {
       y: null,
       height: OWNERS_HEIGHT + 6 + rows.length * ROW_HEIGHT,
       top: 20,
-      left: TIME_CHART_LEFT,
+      left: Math.max(TIME_CHART_LEFT,
+        ...rows.map(({ label }) => Math.min(textWidth(label) + 8, width / 2))),
     });
     const owners = ownerBands(plan, area);
     const key = legend(owners.map(({ entry }) => entry), area.end + 4, width);
@@ -114,17 +115,34 @@ function scheduleDrawing(report, plan) {
   };
 }
 
-/** @param {SegmentPlan} plan @returns {Drawing} */
+/**
+ * Each of several streams has a row, in which the others' slots are only outlined.
+ * @param {SegmentPlan} plan
+ * @returns {Drawing}
+ */
 function closeUpDrawing(plan) {
   const kinds = slotKinds(plan);
-  return (width) => picture(width, 22,
-    ...plan.schedule.close_up.slots.slice(0, width / SLOT_WIDTH).flatMap((kind, index) => {
-      const left = index * SLOT_WIDTH;
-      return [
-        shape("path", { d: box(left, 0, left + SLOT_WIDTH - 1, 22), fill: kinds[kind].fill }),
-        shape("text.centred", { x: left + 8.5, y: 15, fill: "black" }, kinds[kind].sign),
-      ];
-    }));
+  const streams = [...new Set(plan.layers.map(({ stream }) => stream?.name))];
+  return (width) => {
+    let bottom = 0;
+    const parts = streams.flatMap((name) => {
+      const lines = name === undefined ? [] : wrapped(name, width);
+      const heading = paragraph(lines, 0, bottom, "text.strong");
+      const top = bottom + lines.length * LINE_HEIGHT;
+      bottom = top + ROW_HEIGHT;
+      const slots = plan.schedule.close_up.slots.slice(0, width / SLOT_WIDTH);
+      return [heading, ...slots.flatMap((kind, index) => {
+        const left = index * SLOT_WIDTH;
+        const d = box(left, top, left + SLOT_WIDTH - 1, top + 22);
+        const { fill, sign } = kinds[kind];
+        return kind < plan.layers.length && plan.layers[kind].stream?.name !== name
+          ? [shape("path.grid", { d })]
+          : [shape("path", { d, fill }),
+            shape("text.centred", { x: left + 8.5, y: top + 15, fill: "black" }, sign)];
+      })];
+    });
+    return picture(width, bottom, ...parts);
+  };
 }
 
 /** @param {RunReport} report @param {SegmentPlan} plan */

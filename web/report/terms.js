@@ -13,6 +13,8 @@ const TERMS = {
   absent: "The machine that played the phone was down, paused, cut off or gone. Such an outcome " +
     "counts neither for nor against the promise.",
   loss: "The share of packets that never reach a phone.",
+  SINR: "A seat's mean ratio of the signal to interference and noise, in dB. The higher it is, " +
+    "the faster the mode that the seat can receive.",
   fade: "A moment of bad signal, in which a phone loses many packets in a row.",
   slot: "The air time of one packet.",
   budget: "The slots that each segment has. It is what a broadcaster pays for.",
@@ -21,6 +23,8 @@ const TERMS = {
   plan: "How a segment's slots are shared among its layers. The planner makes it beforehand, " +
     "from the losses that the scenario describes. No phone ever talks back.",
   "repair packet": "A mix of a layer's own packets, which can stand in for one that was lost.",
+  "FEC overhead": "The packets that a layer is sent in beyond its source packets, as a share of " +
+    "those. At 100%, it takes twice the slots of the video itself.",
   code: "What a layer's repair packets mix. A dense one mixes all source packets, and a sparse " +
     "one a few. An XOR row is the plain sum of a few, and a group's row mixes one group: both " +
     "are quick to decode, and leave only the rest to the dense or global rows.",
@@ -32,6 +36,8 @@ const TERMS = {
   backlog: "How long a segment's phones waited while their host still played earlier segments.",
   retried: "Outcomes that were decoded again from scratch, because other work had taken the " +
     "host's core. The decode that counts is still whole and on time.",
+  delay: "The most time from a picture's leaving the encoder to the deadline of its segment, " +
+    "when it can be played. A segment is first gathered whole, and then sent.",
   mode: "The modulation and coding of a packet. A robust mode carries few bytes in a slot, and a " +
     "fast one carries more but is lost more often.",
   "95% interval": "Where the share would probably lie in a far longer run.",

@@ -1,7 +1,7 @@
-// What the charts over the run's time share: their axis, their faults and events, and a tooltip.
+// What the charts over the run's time share: their axis, their incidents, and a tooltip.
 "use strict";
 
-// Faults and events that do not fit in these rows above a chart are only marks along its top.
+// Incidents that do not fit in these rows above a chart are only marks along its top.
 const LABEL_ROWS = 4;
 // Charts above one another line up.
 const TIME_CHART_LEFT = 76;
@@ -25,18 +25,41 @@ function timeAxis(report) {
   };
 }
 
+/**
+ * One for all who go to the same place at the same time, whatever they watch.
+ * @param {RunReport} report
+ */
+function movesOf(report) {
+  const places = new Map(report.groups.map(({ name, place }) => [name, place]));
+  const together = d3.group(report.moves ?? [], ({ to, first_segment: first, segments }) =>
+    JSON.stringify([places.get(to), first, segments]));
+  return [...together.values()].map((moves) => ({
+    at_s: secondsAt(report, moves[0].first_segment),
+    for_s: secondsAt(report, moves[0].segments),
+    label: `${counted(d3.sum(moves.map(({ phones }) => phones)), "phone")} moved to ` +
+      places.get(moves[0].to),
+    fill: "var(--series-2)",
+  }));
+}
+
+/** @param {RunReport} report @param {Fault} fault */
+function faultColour({ live }, { cost, results_missing: lacks }) {
+  return `var(--${cost || (lacks && !live) ? "warning" : "grey"})`;
+}
+
 /** @param {RunReport} report */
 function incidentsOf(report) {
   return [
+    ...movesOf(report),
     ...runEvents(report).map((event) =>
       ({ ...event, label: eventName(report, event), fill: "var(--series-7)" })),
     ...report.events.map((fault) =>
-      ({ ...fault, label: faultName(fault), fill: `var(--${fault.cost ? "warning" : "grey"})` })),
+      ({ ...fault, label: faultName(fault), fill: faultColour(report, fault) })),
   ].sort((one, other) => one.at_s - other.at_s);
 }
 
 /**
- * A bar for each fault and event, with its name if all names fit.
+ * A bar for each fault, event and move, with its name if all names fit.
  * @param {RunReport} report @param {number} width
  */
 function incidentMarks(report, width) {
@@ -52,7 +75,7 @@ function incidentMarks(report, width) {
     rowEnds[row] = Math.max(to, start + textWidth(label)) + 8;
     return { from, to, start, row, label, fill };
   });
-  const labelled = rowEnds.length <= LABEL_ROWS;
+  const labelled = rowEnds.length <= LABEL_ROWS && marks.every(({ start }) => start >= 0);
   return {
     height: labelled ? 22 * rowEnds.length : 8,
     parts: marks.flatMap(({ from, to, start, row, label, fill }) => (labelled

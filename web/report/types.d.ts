@@ -67,6 +67,8 @@ interface Headroom {
 
 interface GroupResult extends Counts {
   name: string;
+  // The name without its stream.
+  place: string;
   target_layer: number;
   phones: number;
   predicted: number | null;
@@ -108,7 +110,8 @@ interface Peaks extends Spectrum {
   video_headroom: number | null;
   most_video_headroom: number;
   // For each layer. Empty if no group has SINR.
-  seat_shares: number[];
+  // `weakest_db` is the SINR of the weakest seat that keeps it, in each group that has one.
+  seats: { share: number; weakest_db: number[] }[];
   // Only if sizes vary, and some group is promised anything.
   needs?: Need[];
 }
@@ -191,6 +194,8 @@ interface Fault {
   what: string;
   for_s: number;
   cost: Cost | null;
+  // Of the time in which it could cost anything.
+  results_missing: boolean;
 }
 
 // As in src/web/report_advice.h.
@@ -233,6 +238,7 @@ interface RunReport {
   segments_cut_short: number;
   segment_ms: number;
   deadline_ms: number;
+  delay_ms: number;
   layers: number;
   video_kbps: number;
   trimmed: { bytes_kept: number } | null;
@@ -244,6 +250,8 @@ interface RunReport {
   advice?: Advice | null;
   // Only on the live page, while that search goes on.
   advice_to_come?: boolean;
+  // The run's own. Only in the first data of the live page.
+  directory?: string;
   // Only while the run lasts.
   silent_hosts?: { name: string; phones: number; since_segment: number }[];
   // Whether the user, and not the planner, chose each layer's packets.
@@ -277,6 +285,10 @@ interface RunReport {
   events: Fault[];
   unexplained_cost: Cost | null;
   channel_events: ChannelEvent[];
+  // One for each stream that moves. `from` and `to` are groups' names.
+  moves?: { from: string; to: string; phones: number; first_segment: number; segments: number }[];
+  // Only if there are several.
+  streams?: { name: string; audience: number; air_share: number; mean_slots: number }[];
   timeline: TimeBucket[];
   plan: SegmentPlan | null;
   // Null for a run that an older release stored.

@@ -9,6 +9,10 @@ nlohmann::ordered_json carrier_json(const Scenario& scenario, std::optional<std:
           {"mhz", or_null(scenario.mhz(slots))}};
 }
 
+std::uint64_t viewer_delay_ms(const Scenario& scenario) {
+  return std::uint64_t{2} * scenario.segment_ms + scenario.deadline_ms;
+}
+
 std::optional<double> fec_overhead(const LayerAllocation& layer) {
   if (layer.source_packets == 0 || layer.packets == 0) return std::nullopt;
   return 1.0 * layer.packets / layer.source_packets - 1;

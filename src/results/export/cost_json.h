@@ -17,4 +17,8 @@ std::optional<double> fec_overhead(const LayerAllocation& layer);
 
 nlohmann::ordered_json rivals_json(const Scenario& scenario, std::span<const Comparison> rivals);
 
+// From a picture's leaving the encoder to its segment's deadline, at most. The segment is gathered
+// for its own length, and then has its frame and the time allowed after that.
+std::uint64_t viewer_delay_ms(const Scenario& scenario);
+
 }  // namespace layercast::inline results

@@ -4,8 +4,11 @@
 
 #include "core/scenario/moves.h"
 #include "core/scenario/schema/schema.h"
+#include "results/export/cost_json.h"
 #include "results/export/json.h"
+#include "results/verdict/missing_results.h"
 #include "results/verdict/shedding.h"
+#include "results/verdict/stream_costs.h"
 #include "results/verdict/trimming.h"
 #include "results/verdict/words.h"
 
@@ -146,8 +149,10 @@ Json incidents_json(const Scenario& scenario, const Verdict& verdict) {
     if (scenario.events[index].planned) events.back()["planned"] = true;
   }
   Json faults = verdict.log.events;
+  const std::vector<bool> lacking = faults_lacking_results(scenario, verdict);
   for (std::size_t index = 0; index < faults.size(); ++index) {
     faults[index]["cost"] = cost_json(scenario, verdict.fault_costs[index], index);
+    faults[index]["results_missing"] = lacking[index];
   }
   return {{"channel_events", events},
           {"events", faults},
@@ -165,6 +170,17 @@ Json moves_json(const Scenario& scenario) {
                      {"segments", stay.segments.size()}});
   }
   return moves;
+}
+
+Json streams_json(const Scenario& scenario, const Verdict& verdict) {
+  Json streams = Json::array();
+  for (const StreamCost& stream : stream_costs(scenario, verdict)) {
+    streams.push_back({{"name", stream.name},
+                       {"audience", stream.audience},
+                       {"air_share", stream.air_share},
+                       {"mean_slots", stream.mean_slots}});
+  }
+  return streams;
 }
 
 Json quantiles_json(const Histogram& times) {
@@ -277,6 +293,8 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
       {"worst_phones", phones_json(scenario, verdict.worst.by_share)},
       {"longest_misses", phones_json(scenario, verdict.worst.by_longest_miss)}};
   json["trimmed"] = trimmed_json(scenario);
+  json["delay_ms"] = viewer_delay_ms(scenario);
+  if (Json streams = streams_json(scenario, verdict); !streams.empty()) json["streams"] = streams;
   if (!scenario.moves.empty()) json["moves"] = moves_json(scenario);
   json.update(incidents_json(scenario, verdict));
   return json;

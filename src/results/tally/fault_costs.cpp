@@ -14,17 +14,17 @@ constexpr Duration kSealingAndNotice = std::chrono::seconds(2);
 // A fault itself, its partners that are named, and one to show that there are more.
 constexpr std::size_t kFaultsKept = kPartnersNamed + 2;
 
-Duration end_of(const NodeEvent& fault) {
-  const bool never_came_back = fault.what == "unreachable" && fault.for_s == 0;
-  return never_came_back ? Duration::max() : from_seconds(fault.at_s + fault.for_s);
-}
-
 template <typename Numbers>
 void add_each(Numbers& sums, const Numbers& more) {
   std::ranges::transform(sums, more, sums.begin(), std::plus{});
 }
 
 }  // namespace
+
+Duration end_of(const NodeEvent& fault) {
+  const bool never_came_back = fault.what == "unreachable" && fault.for_s == 0;
+  return never_came_back ? Duration::max() : from_seconds(fault.at_s + fault.for_s);
+}
 
 std::uint64_t FaultCost::all_missed() const {
   std::uint64_t all = 0;

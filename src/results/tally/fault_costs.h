@@ -42,6 +42,9 @@ using FaultNumbers = std::vector<std::size_t>;
 // A cost names so many of the faults that it is shared with. All would take the square of the log.
 inline constexpr std::size_t kPartnersNamed = 20;
 
+// In run time. A node that was never reached again has no end.
+Duration end_of(const NodeEvent& fault);
+
 struct GroupMisses {
   std::array<std::uint64_t, kCauses> causes{};
   std::uint64_t written_off = 0;

@@ -10,6 +10,7 @@
 #include "core/base/bytes.h"
 #include "core/scenario/file/trace_spots.h"
 #include "core/scenario/moves.h"
+#include "results/verdict/missing_results.h"
 #include "results/verdict/shedding.h"
 #include "results/verdict/trimming.h"
 #include "results/verdict/words.h"
@@ -66,10 +67,7 @@ Sentences silent_hosts(const RunSettings& settings, const Verdict& verdict) {
     found.push_back(
         fmt::format("{} has not reported {}.", host_name(host), describe(segments, "segment")));
   }
-  RangeSet end;
-  for (const auto& [host, segments] : verdict.unreported)
-    end.add(segments.shared_with(verdict.cut_short));
-  if (!end.empty()) {
+  if (const RangeSet end = missing_end(verdict); !end.empty()) {
     found.push_back(
         fmt::format("The run was cut short, or its end has not been fetched: it lacks {}.",
                     describe(end, "segment")));

@@ -74,6 +74,11 @@ class Evidence {
         shed_[group].add(Range::only(plan.segment));
     }
 
+    ++verdict_.stored_plans;
+    verdict_.packets.resize(plan.allocation.layers.size());
+    for (std::size_t layer = 0; layer < verdict_.packets.size(); ++layer)
+      verdict_.packets[layer] += plan.allocation.layers[layer].packets;
+
     std::optional<Plan>& fullest = verdict_.fullest_plan;
     if (!fullest ||
         source_packets_in(plan.allocation.layers) > source_packets_in(fullest->allocation.layers)) {

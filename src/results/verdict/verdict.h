@@ -49,6 +49,9 @@ struct Verdict {
   std::vector<Shedding> shed;
   // The stored plan with the most source packets.
   std::optional<Plan> fullest_plan;
+  std::uint32_t stored_plans = 0;
+  // For each layer, in all of those together.
+  std::vector<std::uint64_t> packets;
 
   // The segments that lack a batch, for each host that is not written off.
   std::map<std::uint32_t, RangeSet> unreported;

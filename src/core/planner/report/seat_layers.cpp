@@ -61,7 +61,7 @@ std::vector<SeatLayer> seat_layers(const Scenario& scenario, const Group& group,
   return seats;
 }
 
-std::vector<double> seat_shares(const Planner& planner) {
+std::vector<LayerSeats> seats_by_layer(const Planner& planner) {
   const Scenario& scenario = planner.scenario();
   const auto has_seats = [](const Group& group) { return group.loss.radio.has_value(); };
   if (std::ranges::none_of(scenario.groups, has_seats)) return {};
@@ -70,20 +70,29 @@ std::vector<double> seat_shares(const Planner& planner) {
   in_parallel(seats.size(), threads_for(scenario.budget), [&](std::size_t group) {
     seats[group] = seat_layers(scenario, scenario.groups[group], keeps);
   });
-  std::vector<double> shares(scenario.video.layers());
-  for (std::size_t layer = 0; layer < shares.size(); ++layer) {
+  std::vector<LayerSeats> layers(scenario.video.layers());
+  for (std::size_t layer = 0; layer < layers.size(); ++layer) {
     double phones = 0;
     for (std::size_t index = 0; index < seats.size(); ++index) {
       const Group& group = scenario.groups[index];
       const Ladder ladder = scenario.ladder_of(group);
       if (seats[index].empty() || !ladder.has(layer)) continue;
-      const auto keeping = std::ranges::count_if(
-          seats[index], [&](const SeatLayer& seat) { return ladder.in_plan(seat.layer) > layer; });
-      shares[layer] += 1.0 * group.phones * keeping / seats[index].size();
+      std::vector<double> keeping;
+      for (const SeatLayer& seat : seats[index]) {
+        if (ladder.in_plan(seat.layer) > layer) keeping.push_back(seat.sinr_db);
+      }
+      if (!keeping.empty()) layers[layer].weakest_db.push_back(std::ranges::min(keeping));
+      layers[layer].share += 1.0 * group.phones * keeping.size() / seats[index].size();
       phones += group.phones;
     }
-    shares[layer] /= std::max(phones, 1.0);
+    layers[layer].share /= std::max(phones, 1.0);
   }
+  return layers;
+}
+
+std::vector<double> seat_shares(const Planner& planner) {
+  std::vector<double> shares;
+  for (const LayerSeats& layer : seats_by_layer(planner)) shares.push_back(layer.share);
   return shares;
 }
 

@@ -21,8 +21,16 @@ struct SeatLayer {
 std::vector<SeatLayer> seat_layers(const Scenario& scenario, const Group& group,
                                    const PromiseCheck& keeps);
 
-// For each layer, the share of the seats that keep it, covered or not. Each group with `sinr_db`
-// counts by its phones. Empty if there is none.
+// The seats that keep one layer, covered or not.
+struct LayerSeats {
+  // Each group with `sinr_db` counts by its phones.
+  double share = 0;
+  // The SINR of the weakest of them, in each group that has any.
+  std::vector<double> weakest_db;
+};
+
+// For each layer. Empty if no group has `sinr_db`.
+std::vector<LayerSeats> seats_by_layer(const Planner& planner);
 std::vector<double> seat_shares(const Planner& planner);
 
 }  // namespace layercast::inline planner
