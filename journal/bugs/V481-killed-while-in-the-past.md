@@ -30,4 +30,4 @@ Case V481, and `HostClocksTest.AnUnconfirmedDecodeSaysNothingAgainstItsHostsConf
 
 ## Left over
 
-A phone that the process in the past served worse still counts with its lower layer: [V500](V500-unfed-in-the-past.md).
+Since format 7, [the precedence](../decisions/precedence.md) takes the place of this rule, and ends [V500](V500-unfed-in-the-past.md) too.

@@ -112,6 +112,9 @@ class Batch:
     is_draft: bool = False
     # Its process began in the past, so it counts only if its host has no other.
     stands_for_a_gap: bool = False
+    # By seat: the numbers of the causes, and whether its receiver crashed.
+    causes: NDArray[np.int64] | int = 0
+    crashed: NDArray[np.bool_] | bool = False
 
     @staticmethod
     def unseal(host: int, incarnation: int, report: bytes) -> "Batch":
@@ -120,12 +123,18 @@ class Batch:
             content = zstandard.ZstdDecompressor().decompress(content)
         sealed = message("SealedBatch").FromString(content)
         codes = np.frombuffer(sealed.outcomes, np.uint8).astype(np.int64)
-        layers = np.where(codes < CAUSES * STORED_LAYERS, codes // CAUSES, codes % STORED_LAYERS)
+        is_early = codes < CAUSES * STORED_LAYERS
+        layers = np.where(is_early, codes // CAUSES, codes % STORED_LAYERS)
+        causes = np.where(is_early, codes % CAUSES, codes // STORED_LAYERS)
         absent = np.frombuffer(sealed.absences or bytes(len(layers)), np.uint8) != 0
         lacked_slots = bool(sealed.missing_slots.runs)
         plans = list(sealed.plans_heard)
         flags = sealed.overdue, sealed.is_draft, sealed.stands_for_a_gap
-        return Batch(host, incarnation, layers, absent, plans, lacked_slots, *flags)
+        runs = list(sealed.crashed_seats.runs)
+        crashed = np.zeros(len(layers), np.bool_)
+        crashed[: sum(runs)] = np.repeat(np.arange(len(runs)) % 2 == 1, runs or 0)
+        seats = causes, crashed
+        return Batch(host, incarnation, layers, absent, plans, lacked_slots, *flags, *seats)
 
 
 def _unsigned(number: int) -> int:

@@ -117,7 +117,7 @@ void HostClocks::demand_confirmation(Batch& batch, bool is_cut_off,
   const std::vector<std::uint32_t> targets = targets_by_seat(settings_, batch.host, batch.segment);
   for (std::size_t seat = 0; seat < batch.outcomes.size(); ++seat) {
     Outcome& outcome = batch.outcomes[seat];
-    if (twin != segment.end() && batch.format > kFormatOf06 && outcome.layer > 0) {
+    if (twin != segment.end() && batch.format == kFormatOf07 && outcome.layer > 0) {
       const Outcome sure = twin->outcomes[seat];
       const bool hides_no_miss =
           sure.absent == Absence::kPresent || (sure.layer > 0 && outcome.layer >= targets[seat]);
@@ -133,6 +133,7 @@ void HostClocks::demand_confirmation(Batch& batch, bool is_cut_off,
     if (may_be_absent && !miss_or_absent) outcome.absent = absence;
     if (outcome.layer == 0 && !miss_or_absent) continue;
     const bool present = outcome.absent == Absence::kPresent;
+    if (present && outcome.layer >= targets[seat]) batch.unconfirmed_hits.add(Range::only(seat));
     outcome = {0, present ? Cause::kInDoubt : Cause::kMissed, outcome.absent};
     if (present) batch.doubt = Doubt::kClock;
   }

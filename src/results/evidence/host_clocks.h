@@ -46,9 +46,8 @@ class HostClocks {
   // at their target or above are absent instead if their host never got a reading again, because it
   // was killed or cut off while that reading was due.
   //
-  // Another process of the host may have a confirmed batch in `segment`. A decode of as many layers
-  // or more says nothing against that one, on time or not, so the phone takes its outcome,
-  // unless that is an absence which would hide a miss.
+  // Only kFormatOf07 needs `segment`, in place of precedence.h. A phone there takes the outcome of
+  // its host's confirmed batch if that has no more layers, and is no absence that hides a miss.
   void demand_confirmation(Batch& batch, bool is_cut_off,
                            std::span<const Batch> segment = {}) const;
   // Those for which its host listened in vain while it waited for that reading, if it heard none.

@@ -282,6 +282,8 @@ struct Batch {
   // Only the host's own clock, or one tower's too, says that its layers were on time. See
   // HostClocks.
   std::optional<Unconfirmed> unconfirmed;
+  // Those that HostClocks has put in doubt, although they reached their target. It is not stored.
+  RangeSet unconfirmed_hits;
 
   // What format 1 had in place of that evidence. It is read, and never written.
   std::optional<WitnessEvidence> witness_evidence;

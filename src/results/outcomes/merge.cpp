@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "results/outcomes/precedence.h"
+
 namespace layercast::inline results {
 namespace {
 
@@ -13,22 +15,51 @@ WhileDown doubted(WhileDown while_down, Doubt doubt) {
   return while_down.outcome == kWhileDown ? WhileDown{{0, Cause::kInDoubt}, doubt} : while_down;
 }
 
-Outcome stricter(Outcome first, Outcome second) {
-  return std::ranges::min(first, second, {}, [](Outcome outcome) {
-    return std::pair(outcome.absent != Absence::kPresent, outcome.layer);
-  });
-}
-
-void take(Batch batch, HostOutcomes& host) {
-  if (host.seats.empty()) {
-    host.seats = std::move(batch.outcomes);
-  } else {
-    std::ranges::transform(host.seats, batch.outcomes, host.seats.begin(), stricter);
-  }
+// What else a batch says of its outcomes.
+void add_circumstances(const Batch& batch, HostOutcomes& host) {
   host.missing_slots.add(batch.missing_slots);
-  host.children.add(batch.children);
   host.crashed_seats.add(batch.crashed_seats);
   host.doubt = std::max(host.doubt, batch.doubt);
+}
+
+// Up to kFormatOf07, present went before absent, and then the lower layer.
+void take_the_strictest(std::span<const Batch> batches, HostOutcomes& host) {
+  const auto stricter = [](Outcome first, Outcome second) {
+    return std::ranges::min(first, second, {}, [](Outcome outcome) {
+      return std::pair(outcome.absent != Absence::kPresent, outcome.layer);
+    });
+  };
+  host.seats = batches.front().outcomes;
+  for (const Batch& batch : batches) {
+    std::ranges::transform(host.seats, batch.outcomes, host.seats.begin(), stricter);
+    add_circumstances(batch, host);
+  }
+}
+
+void take_by_precedence(std::span<const Batch> batches, HostOutcomes& host) {
+  std::set<const Batch*> counted;
+  for (std::uint32_t seat = 0; seat < batches.front().outcomes.size(); ++seat) {
+    const Batch& first = *std::ranges::min_element(
+        batches,
+        [seat](const Batch& one, const Batch& other) { return goes_before(one, other, seat); });
+    const Outcome outcome = host.seats.emplace_back(first.outcomes[seat]);
+    if (counted.insert(&first).second) host.missing_slots.add(first.missing_slots);
+    if (first.crashed_seats.contains(seat)) host.crashed_seats.add(Range::only(seat));
+    if (outcome.cause == Cause::kInDoubt) host.doubt = std::max(host.doubt, first.doubt);
+  }
+}
+
+// All of one host's.
+void take(std::span<Batch> batches, HostOutcomes& host) {
+  if (batches.size() == 1) {
+    host.seats = std::move(batches.front().outcomes);
+    add_circumstances(batches.front(), host);
+  } else if (std::ranges::min_element(batches, {}, &Batch::format)->format > kFormatOf07) {
+    take_by_precedence(batches, host);
+  } else {
+    take_the_strictest(batches, host);
+  }
+  for (const Batch& batch : batches) host.children.add(batch.children);
 }
 
 }  // namespace
@@ -69,10 +100,16 @@ SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
                       std::vector<Batch> batches, std::span<const Gaps> gaps,
                       WhileDown while_down) {
   SegmentOutcomes merged{.segment = segment, .hosts = std::vector<HostOutcomes>(settings.hosts)};
-  for (Batch& batch : batches) {
-    merged.add_figures_of(batch);
-    HostOutcomes& host = merged.hosts[batch.host];
-    take(std::move(batch), host);
+  for (const Batch& batch : batches) merged.add_figures_of(batch);
+  // The stores give them in this order, and a batch is dear to move.
+  if (!std::ranges::is_sorted(batches, {}, &Batch::host)) {
+    std::ranges::stable_sort(batches, {}, &Batch::host);
+  }
+  for (auto first = batches.begin(); first != batches.end();) {
+    const std::uint32_t host = first->host;
+    const auto end =
+        std::find_if(first, batches.end(), [&](const Batch& batch) { return batch.host != host; });
+    take({std::exchange(first, end), end}, merged.hosts[host]);
   }
 
   for (std::uint32_t host = 0; host < settings.hosts; ++host) {

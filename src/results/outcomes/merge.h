@@ -77,10 +77,9 @@ bool fits(const Batch& batch, const RunSettings& settings);
 // Takes out those that stand for a gap which another batch of their host shows to be none.
 std::vector<Batch> extract_false_gaps(std::vector<Batch>& batches);
 
-// Every batch must fit. Their order changes no phone's layer or presence.
+// Every batch must fit. Their order does not matter.
 //
-// 1. Where a host's incarnations overlap, each phone counts once: present over absent, and then
-//    the lower layer.
+// 1. Where a host's incarnations overlap, each phone counts once: see precedence.h.
 // 2. A host with no batch gets what its gap says: `while_down`, if it was down.
 SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
                       std::vector<Batch> batches, std::span<const Gaps> gaps, WhileDown while_down);

@@ -5,7 +5,7 @@ from collections.abc import Set
 import numpy as np
 
 from promises.judge.allowances import COVERED_S, Excuse
-from promises.judge.export import Absence, Cause, Mask, Outcomes
+from promises.judge.export import Absence, Cause, Mask, Numbers, Outcomes
 from promises.judge.findings import Findings, Rule
 from promises.judge.report_rules import Reports
 from promises.judge.stalls import Leave
@@ -21,6 +21,20 @@ EVIDENCE = {
     Absence.CUT_OFF: Excuse.CUT_OFF,
     Absence.GONE: Excuse.GONE,
 }
+
+
+def standings(batch: Batch) -> Numbers:
+    """By seat: late or crashed with the whole block, decided by the radio, other, doubt, absent."""
+    causes = np.broadcast_to(batch.causes, batch.layers.shape)
+    had_block = not (batch.lacked_slots or batch.stands_for_a_gap)
+    is_late = (causes == Cause.MISSED) & (not batch.is_draft)
+    kinds = (
+        (batch.absent, 4 + (batch.layers == 0)),
+        ((causes == Cause.IN_DOUBT) | (causes == Cause.MISSED) & batch.is_draft, 3),
+        (had_block & (is_late | batch.crashed), 0),
+        ((causes < Cause.FAILED) | had_block & (causes == Cause.FAILED), 1),
+    )
+    return np.select([seats for seats, _ in kinds], [standing for _, standing in kinds], 2)
 
 
 class SegmentCheck:
@@ -74,8 +88,8 @@ class SegmentCheck:
         if len({digest for batch in batches for digest in batch.plans_heard}) > 1:
             self._complain(Rule.ONE_PLAN, "the hosts heard two plans")
 
-        # Where incarnations overlap, present counts over absent, and then the lower layer.
-        nothing, absent = 0xFFFF, 0x100
+        # Where incarnations overlap, the first standing counts, and then the lower layer.
+        nothing, step = 0xFFFF, 0x100
         ranks = np.full(len(self._excuses), nothing)
         played = {batch.host for batch in batches if not batch.stands_for_a_gap}
         for batch in batches:
@@ -85,8 +99,8 @@ class SegmentCheck:
             if batch.is_draft and (batch.host, batch.incarnation ^ 2**64 - 1) in stored:
                 continue
             seats = self._timeline.settings.phones_of(batch.host)
-            ranks[seats] = np.minimum(ranks[seats], batch.absent * absent + batch.layers)
-        altered = ~self._reported | (self._run.layer != ranks % absent)
+            ranks[seats] = np.minimum(ranks[seats], standings(batch) * step + batch.layers)
+        altered = ~self._reported | (self._run.layer != ranks % step)
         self._forbid(Rule.DURABLE, (ranks != nothing) & altered)
         self._forbid(Rule.COUNTED_ONCE, (ranks == nothing) & (self._run.layer > 0))
 

@@ -51,7 +51,9 @@ TEST_F(HostClocksTest, AReadingMustShowThatTheDecodeWasNotLateAtAll) {
   EXPECT_THAT(judged(), ElementsAre(kDecoded, kMissed));
 }
 
+// Later formats have precedence.h.
 TEST_F(HostClocksTest, AnUnconfirmedDecodeSaysNothingAgainstItsHostsConfirmedBatch) {
+  batch.format = kFormatOf07;
   constexpr Outcome kBaseOnly{1, Cause::kLoss};
   others = {{.host = 1, .outcomes = {kDecoded, kDecoded}}, batch};
   EXPECT_THAT(judged(), ElementsAre(kInDoubt, kMissed));

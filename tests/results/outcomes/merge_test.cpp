@@ -24,12 +24,25 @@ class MergeTest : public testing::Test {
   std::vector<Gaps> gaps{2};
 };
 
-TEST_F(MergeTest, OverlappingIncarnationsCountOncePresentOverAbsentAndThenTheLowerLayer) {
+TEST_F(MergeTest, OverlappingIncarnationsCountOnce) {
   const Batch old{.incarnation = 1, .outcomes = {kPaused, kBothLayers, kBaseOnly, kPaused}};
   const Batch fresh{.incarnation = 2, .outcomes = {kBothLayers, kNoLayer, kBothLayers, kPaused}};
   const auto expected = ElementsAre(kBothLayers, kNoLayer, kBaseOnly, kPaused);
   EXPECT_THAT(merged({old, fresh}), expected);
   EXPECT_THAT(merged({fresh, old}), expected);
+}
+
+// V500.
+TEST_F(MergeTest, AProcessThatWasFedNothingUndoesNoDecodeExceptInAnEarlierReleasesRun) {
+  constexpr Outcome kUnfed{0, Cause::kFeed};
+  Batch old{.incarnation = 1, .outcomes = {kBothLayers, kBaseOnly, kNoLayer, kBothLayers}};
+  Batch unfed{
+      .incarnation = 2, .outcomes = std::vector(4, kUnfed), .missing_slots = RangeSet({0, 10})};
+  const HostOutcomes host = merge(two_hosts(), 0, {unfed, theirs, old}, gaps, {}).hosts.front();
+  EXPECT_EQ(host.seats, old.outcomes);
+  EXPECT_TRUE(host.missing_slots.empty());
+  old.format = unfed.format = kFormatOf07;
+  EXPECT_EQ(merged({unfed, old}), unfed.outcomes);
 }
 
 TEST_F(MergeTest, AHostWithNoBatchGetsWhatItsGapSays) {
