@@ -29,6 +29,7 @@
 #include "os/programs.h"
 #include "os/random_id.h"
 #include "os/user.h"
+#include "results/replay/on_air.h"
 #include "results/verdict/words.h"
 #include "web/live_view.h"
 
@@ -276,6 +277,7 @@ class RunCommand : public Command {
     announce("Watch it at " + view.url());
     Instant latest_end;
     try {
+      const OnAirReplays replays(run.path());
       latest_end = rehearse();
     } catch (const MachineFailure&) {
       refuse_full_disk(out_);

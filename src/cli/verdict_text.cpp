@@ -40,12 +40,14 @@ void print_groups(const Scenario& scenario, const Verdict& verdict) {
                          "Predicted", "Worst seats", "Worst phone"}};
   const bool all_present = verdict.totals.all.present() == verdict.totals.all.scheduled();
   if (!all_present) rows.back().emplace_back("Of scheduled");
+  if (!verdict.replayed.empty()) rows.back().emplace_back("With replays");
 
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     const Group& group = scenario.groups[index];
     const GroupTally& tally = verdict.totals.groups[index];
     rows.push_back(group_row(group, verdict, index));
     if (!all_present) rows.back().push_back(shown(tally.judged.share_of_scheduled()));
+    if (!verdict.replayed.empty()) rows.back().push_back(shown(verdict.replayed_share(index)));
     if (!tally.rest.is_empty()) {
       rows.push_back(counts_row("  outside coverage", group, tally.rest.counts));
     }
@@ -150,12 +152,26 @@ std::string kept_text(const Scenario& scenario) {
                      exact_percent(scenario.promise));
 }
 
+// Of a rehearsal that is kept.
+const char* excuses_text(const Verdict& verdict) {
+  if (!verdict.needs_excuses) {
+    return "That needs no excuse: it holds even with any absent outcomes counted as misses.";
+  }
+  return verdict.replayed.empty()
+             ? "That leaves out the absent outcomes."
+             : "That leaves out the absent outcomes. It holds too with those decoded afterwards.";
+}
+
 }  // namespace
 
 void print_verdict(const RunSettings& settings, const Verdict& verdict) {
   const Scenario& scenario = settings.scenario;
   fmt::print("{}: {}\n", scenario.name, verdict.headline());
-  if (verdict.ruling == Ruling::kKept) fmt::print("  {}\n", kept_text(scenario));
+  if (verdict.ruling == Ruling::kKept) {
+    fmt::print("  {}\n", kept_text(scenario));
+    const bool promised = std::ranges::any_of(scenario.groups, &Group::target_layer);
+    if (promised && !settings.simulated) fmt::print("  {}\n", excuses_text(verdict));
+  }
   for (const Reason& reason : verdict.reasons) fmt::print("  {}\n", reason.sentence);
   fmt::print("\n");
   print_groups(scenario, verdict);

@@ -476,6 +476,27 @@ def test_misses_in_doubt_neither_break_a_promise_nor_hide_what_did(
     assert browser.texts(".finding dd")[1] == "No tower was sending."
 
 
+def test_a_rehearsal_says_how_far_it_rests_on_absences(reader: Reader, browser: Browser) -> None:
+    reader.simulated(SMALL_CELL)
+    report = browser.data() | {"simulated": False}
+    browser.run("showReport(arguments[0])", report)
+    assert "needs no excuse" in browser.text("header")
+    assert "With replays" not in browser.texts("th")
+
+    report["needs_excuses"] = True
+    for group, share in zip(report["groups"], (0.9975, 0.9925)):
+        group["replayed_share"] = share
+    browser.run("showReport(arguments[0])", report)
+    browser.assert_sound()
+    assert "With those replayed, the lowest share is 99.25%" in browser.text("header")
+    assert "With replays" in browser.texts("th") and "99.75%" in browser.texts("td")
+
+    report.update(verdict="incomplete", reasons=["Flattered."], reason_kinds=["short_replay"])
+    browser.run("showReport(arguments[0])", report)
+    browser.assert_sound()
+    assert "only without the absent phones" in browser.text(".headline")
+
+
 def test_a_run_with_no_log_does_not_count_its_restarts(
     layercast: Program, reader: Reader, browser: Browser
 ) -> None:

@@ -228,6 +228,13 @@ def test_a_scenarios_faults_strike_and_stand_in_the_verdict(
     assert verdict["verdict"] == "kept"
     assert set(verdict["absences"]) == {"down", "paused"}
     assert len(verdict["events"]) == 3
+    # The faults cost only absences, so the replays bring each group to its simulated share.
+    simulated = layercast.json("simulate", stand, "--out", tmp_path / "simulation")
+    assert verdict["needs_excuses"] and not simulated["needs_excuses"]
+    assert [group["replayed_share"] for group in verdict["groups"]] == [
+        group["share"] for group in simulated["groups"]
+    ]
+    assert "With replays" in layercast("report", tmp_path / "run").stdout
 
     refusal = layercast("run", stand, "--out", tmp_path / "other", "--hosts", 2, status=2)
     assert "host-3" in refusal.stderr

@@ -152,6 +152,10 @@ class RunDirectory:
         query = "SELECT bytes FROM plans WHERE segment = ?"
         return Plan.parse(self._plans.execute(query, [segment]).fetchone()[0])
 
+    def has_plan(self, segment: int) -> bool:
+        query = "SELECT 1 FROM plans WHERE segment = ?"
+        return self._plans.execute(query, [segment]).fetchone() is not None
+
     def batches(self, segment: int) -> list[Batch]:
         rows = self._outcomes.execute(
             "SELECT host, incarnation, bytes FROM runs CROSS JOIN reports "

@@ -408,6 +408,18 @@ def test_a_silence_lifts_the_promised_share_from_its_own_segments_alone() -> Non
         assert set(findings.violations) == rules
 
 
+def test_an_absence_from_what_the_simulation_missed_is_not_kept() -> None:
+    down = outcomes(2, 0, Cause.MISSED, Absence.DOWN)
+    for simulated, has_plan, right in (
+        (outcomes(0, 2, Cause.LOSS, Absence.PRESENT), True, "kept"),
+        (outcomes(0, 2, Cause.LOSS, Absence.PRESENT), False, "incomplete"),
+        (outcomes(2, 0, Cause.LOSS, Absence.PRESENT), True, "incomplete"),
+    ):
+        tally = Tally(SETTINGS)
+        tally.add(down, simulated, down.rows > 0, has_plan)
+        assert tally.right_verdicts() == [right]
+
+
 def test_a_store_outage_excuses_silence_only_beyond_the_plans_made_ahead() -> None:
     assert not allowances(timeline(), (10.5, 15.0)).off_air
     assert allowances(timeline(), (10.5, 20.5)).off_air == set(range(15, 22))

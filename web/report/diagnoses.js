@@ -137,6 +137,10 @@ const otherReasons = () => ({
     fix: ["On a cluster, ", fetchCommand(), " fetches them."] },
   lifted_fault: { why: ["The run was spared part of a fault, which might have broken it."],
     fix: ["Rehearse again, and leave ", code("layercast run"), " running."] },
+  short_replay: {
+    why: ["The phones that were absent would have missed too often, so only their absence keeps " +
+      "the promise."],
+    fix: ["Run ", code("layercast simulate"), " for the whole crowd, and follow its advice."] },
   never_present: {
     why: ["Its hosts were away for the whole run, or none of its phones is within its coverage."],
     fix: ["Rehearse again with those hosts running, or with more phones."] },

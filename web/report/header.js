@@ -11,6 +11,7 @@ const UNDECIDED = {
   no_stored_plan: "Plans are missing",
   lifted_fault: "A fault was lifted early",
   never_present: "A group was never present",
+  short_replay: "The promise holds only without the absent phones",
 };
 
 /** @param {RunReport} report @param {{share: number | null}} counts */
@@ -21,6 +22,11 @@ function isShort(report, { share }) {
 /** @param {GroupResult} group */
 function hasTarget(group) {
   return group.target_layer > 0;
+}
+
+/** @param {RunReport} report */
+function hasReplays(report) {
+  return report.groups.some((group) => group.replayed_share !== null);
 }
 
 /**
@@ -86,7 +92,8 @@ function absenceWarning(report) {
   const opening = report.live ? "So far," : report.verdict === "kept" ? "But" : "Also,";
   return element("strong.warning",
     ` ${opening} ${percent(report.absent_share)} of the outcomes were `, term("absent"),
-    `, and ${report.live ? "the figures say" : "the verdict says"} nothing of those.`);
+    hasReplays(report) ? ", so nothing shows that those would have been on time."
+      : `, and ${report.live ? "the figures say" : "the verdict says"} nothing of those.`);
 }
 
 /** @param {RunReport} report */
@@ -143,6 +150,23 @@ function closestCall(report) {
 }
 
 /**
+ * How far a kept rehearsal rests on its absences.
+ * @param {RunReport} report
+ */
+function excusesLine(report) {
+  if (report.verdict !== "kept" || report.live || report.simulated) return "";
+  if (!report.groups.some(hasTarget)) return "";
+  if (!report.needs_excuses) {
+    return element("p", "That needs no excuse: it holds even with any ", term("absent"),
+      " outcomes counted as misses.");
+  }
+  const lowest = d3.min(report.groups.flatMap((group) => group.replayed_share ?? []));
+  return element("p", "That leaves out the ", term("absent"), " outcomes.",
+    ...(lowest === undefined ? [] : [" With those ", term("replayed"), ", the lowest share is ",
+      element("strong", percent(lowest)), "."]));
+}
+
+/**
  * Of a run in progress: the phones that the figures leave out, and the faults that have struck.
  * @param {RunReport} report
  */
@@ -176,6 +200,7 @@ function reportHeader(report) {
       element("span.badge", report.live ? "on air" : report.verdict), named(report.name)),
     element("p.headline", headline(report), absenceWarning(report), untriedWarning(report)),
     closestCall(report),
+    excusesLine(report),
     outsideCoverageLine(report),
     ...liveTroubles(report),
     ...(report.live ? [] : findingsOf(report).map(findingBlock)),

@@ -84,17 +84,20 @@ function countRows(report, group) {
     commas(phones) + (visitors ? ` + ${counted(visitors, "visitor")}` : ""),
     ...[present, present - reached, ...(report.simulated ? [] : [absent])].map(commas),
   ];
+  const replayed = (/** @type {string} */ share) => (hasReplays(report) ? [share] : []);
   const rest = group.outside_coverage;
   const judged = [
     named(group.name),
     shareCell(report, group),
+    ...replayed(percent(group.replayed_share)),
     ...sizes(group),
     group.confidence_interval?.map((end) => percent(end)).join(" – ") ?? NOTHING,
     percent(group.predicted),
     percent(group.worst_seats.share),
   ];
   if (!rest || !(rest.phones || rest.visitors)) return [judged];
-  return [judged, [outsideCoverage(), percent(rest.share), ...sizes(rest), "", "", ""]];
+  return [judged,
+    [outsideCoverage(), percent(rest.share), ...replayed(""), ...sizes(rest), "", "", ""]];
 }
 
 /** @param {RunReport} report */
@@ -103,7 +106,8 @@ function countsCard(report) {
     ["An ", term("outcome"), " is one phone in one segment. It is missed if the phone got less " +
       "than its target."],
     table(
-      ["Group", "On target", "Phones", "Outcomes", "Missed",
+      ["Group", "On target", ...(hasReplays(report) ? [term("replayed", "With replays")] : []),
+        "Phones", "Outcomes", "Missed",
         ...(report.simulated ? [] : [term("absent", "Absent")]),
         term("95% interval"), "Predicted", term("worst seats", "Worst seats")],
       report.groups.flatMap((group) => countRows(report, group))));

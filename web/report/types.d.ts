@@ -66,6 +66,8 @@ interface Headroom {
 }
 
 interface GroupResult extends Counts {
+  // Null unless the verdict needs excuses, and replays were made.
+  replayed_share: number | null;
   name: string;
   // The name without its stream.
   place: string;
@@ -222,6 +224,7 @@ interface RunReport {
   live: boolean;
   reasons: string[];
   reason_kinds: string[];
+  needs_excuses: boolean;
   notes: string[];
   // Such as "2 faults were not tried". Empty if all struck, and while the run lasts.
   untried: string;

@@ -98,6 +98,11 @@ Scenario with_video_pinned(Scenario scenario) {
   return scenario;
 }
 
+Bytes made_up_layer(const Scenario& scenario, std::uint32_t segment, std::uint32_t layer,
+                    std::size_t size) {
+  return synthetic_bytes(Random(Stream::kLayerBytes, {scenario.seed, segment, layer}), size);
+}
+
 std::vector<Bytes> read_layers(const Scenario& scenario, std::uint32_t segment) {
   const Video& video = scenario.video;
   const auto row = static_cast<std::uint32_t>(segment % video.sizes.size());
@@ -105,10 +110,9 @@ std::vector<Bytes> read_layers(const Scenario& scenario, std::uint32_t segment) 
   std::uint32_t layer = 0;
   for (const std::uint32_t size : layer_sizes(scenario, segment)) {
     ++layer;
-    layers.push_back(
-        video.streams[video.stream_of(layer - 1)].files.empty()
-            ? synthetic_bytes(Random(Stream::kLayerBytes, {scenario.seed, segment, layer}), size)
-            : pinned_bytes(video, row, layer - 1, size));
+    layers.push_back(video.streams[video.stream_of(layer - 1)].files.empty()
+                         ? made_up_layer(scenario, segment, layer, size)
+                         : pinned_bytes(video, row, layer - 1, size));
   }
   return layers;
 }

@@ -28,6 +28,10 @@ double video_kbps(const Scenario& scenario);
 // Reads every file of the video that the run needs. From then on, only those bytes pass for it.
 Scenario with_video_pinned(Scenario scenario);
 
+// What stands for a layer that has no file. Here, layers count from 1.
+Bytes made_up_layer(const Scenario& scenario, std::uint32_t segment, std::uint32_t layer,
+                    std::size_t size);
+
 // Each layer's bytes. Throws BadInput if a file of the video is unreadable, has changed size, or is
 // not the one that was pinned.
 std::vector<Bytes> read_layers(const Scenario& scenario, std::uint32_t segment);

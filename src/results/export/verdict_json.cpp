@@ -64,6 +64,7 @@ Json group_json(const Scenario& scenario, const Verdict& verdict, std::size_t in
     json["stream"] = stream;
   if (!scenario.moves.empty()) json["visitors"] = tally.judged_visitors();
   json.update(counts_json(scenario, tally.judged));
+  json["replayed_share"] = or_null(verdict.replayed_share(index));
   json["predicted"] = verdict.predicted.empty() || group.target_layer == 0
                           ? Json()
                           : Json(verdict.predicted[index]);
@@ -251,6 +252,7 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
   Json json{
       {"verdict", name_of(verdict.ruling)},
       {"headline", verdict.headline()},
+      {"needs_excuses", verdict.needs_excuses},
       {"reasons", reasons},
       {"reason_kinds", reason_kinds},
       {"notes", verdict.notes},

@@ -28,6 +28,7 @@ constexpr const char* kSettingsFile = "run.json";
 constexpr const char* kDraftSettingsFile = "run.json.draft";
 constexpr const char* kOutcomesFile = "outcomes.db";
 constexpr const char* kPlansFile = "plans.db";
+constexpr const char* kReplaysFile = "replays.db";
 constexpr const char* kLogFile = "log.json";
 constexpr const char* kPageFile = "report.html";
 constexpr const char* kWriteOffsFile = "written-off.json";
@@ -109,7 +110,8 @@ void RunDirectory::refuse_if_taken(const Path& path) {
   const auto has_part = [&](const std::string& name) {
     return std::ranges::any_of(kDatabaseSuffixes, [&](const char* end) { return has(name + end); });
   };
-  const std::array others{kSettingsFile, kLogFile, kPageFile, kWriteOffsFile, kNodesDirectory};
+  const std::array others{kSettingsFile, kReplaysFile,   kLogFile,
+                          kPageFile,     kWriteOffsFile, kNodesDirectory};
   if ((!has(kDraftSettingsFile) && std::ranges::any_of(kDatabases, has_part)) ||
       std::ranges::any_of(others, has)) {
     throw taken(path);
@@ -181,6 +183,8 @@ void RunDirectory::upgrade() {
 }
 
 Path RunDirectory::outcomes_file() const { return path_ / kOutcomesFile; }
+
+Path RunDirectory::replays_file() const { return path_ / kReplaysFile; }
 
 Path RunDirectory::node_directory(const std::string& node) const {
   return path_ / kNodesDirectory / node;

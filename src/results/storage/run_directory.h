@@ -54,6 +54,8 @@ class RunDirectory {
   Path node_directory(const std::string& node) const;
   // outcomes_file(), and the collectors' files that exist.
   std::vector<Path> report_files() const;
+  // See ReplayStore.
+  Path replays_file() const;
   // Reads all of outcomes_file(), which must exist.
   bool has_sound_outcomes() const;
   // To write to, so it asks refuse_if_gone() first, as write_log() and write_off() do.

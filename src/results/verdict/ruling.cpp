@@ -197,6 +197,29 @@ Sentences unseen_groups(const RunSettings& settings, const Verdict& verdict) {
   return found;
 }
 
+// The radio alone would have kept those groups short. Whether the phones were absent is not sure.
+Sentences flattered_groups(const RunSettings& settings, const Verdict& verdict) {
+  const Scenario& scenario = settings.scenario;
+  Sentences found;
+  for (std::size_t index = 0; index < verdict.replayed.size(); ++index) {
+    const std::optional<double> share = verdict.totals.groups[index].judged.share();
+    const std::optional<double> replayed = verdict.replayed_share(index);
+    if (share < scenario.promise || replayed >= scenario.promise) continue;
+    const ReplayCounts& counts = verdict.replayed[index];
+    found.push_back(fmt::format(
+        "{} reached {} {} in {} while present, but in only {} with its {} decoded afterwards, "
+        "below the promised {}.",
+        scenario.groups[index].name, scenario.video.noun(), scenario.groups[index].target_layer,
+        shown(share), shown(replayed), counted(counts.outcomes, "absent or doubtful outcome"),
+        exact_percent(scenario.promise)));
+    if (counts.unplanned > 0) {
+      found.back() += fmt::format(" For lack of a stored plan, {} of them count as misses.",
+                                  with_commas(counts.unplanned));
+    }
+  }
+  return found;
+}
+
 Sentences lifted_faults(const RunSettings& /*settings*/, const Verdict& verdict) {
   if (!verdict.faults_lifted_at.empty()) {
     return {fmt::format("Another command lifted the faults of {} before their time.",
@@ -317,7 +340,8 @@ constexpr std::array kRules{Rule{"two_plans", two_plans, Ruling::kBroken},
                             Rule{"in_doubt", doubtful_groups, Ruling::kIncomplete},
                             Rule{"never_present", unseen_groups, Ruling::kIncomplete},
                             Rule{"no_stored_plan", lacking_plans, Ruling::kIncomplete},
-                            Rule{"lifted_fault", lifted_faults, Ruling::kIncomplete}};
+                            Rule{"lifted_fault", lifted_faults, Ruling::kIncomplete},
+                            Rule{"short_replay", flattered_groups, Ruling::kIncomplete}};
 
 }  // namespace
 

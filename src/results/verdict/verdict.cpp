@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <set>
 
 #include "core/scenario/moves.h"
+#include "os/machine.h"
 #include "results/format/lead.h"
 #include "results/verdict/omissions.h"
 #include "results/verdict/ruling.h"
@@ -128,6 +130,12 @@ std::string Verdict::headline() const {
                      fmt::join(warnings, ", and "));
 }
 
+std::optional<double> Verdict::replayed_share(std::size_t group) const {
+  const Counts& judged = totals.groups[group].judged;
+  if (replayed.empty() || judged.lacks_target) return std::nullopt;
+  return share_of(judged.reached + replayed[group].reached, judged.present() + judged.absent);
+}
+
 double Verdict::cpu_seconds() const {
   return log.cpu_seconds.value_or(to_seconds(totals.measurements.cpu_time));
 }
@@ -181,6 +189,16 @@ static std::set<std::string> faults_perhaps_lifted(const Scenario& scenario, con
   return nodes;
 }
 
+static void weigh_excuses(const Scenario& scenario, std::optional<Replays>& replays,
+                          Verdict& verdict) {
+  verdict.needs_excuses = std::ranges::any_of(verdict.totals.groups, [&](const GroupTally& group) {
+    return group.judged.share_of_scheduled().value_or(1) < scenario.promise;
+  });
+  if (!verdict.needs_excuses || !replays) return;
+  const std::vector<ReplayCounts>& counts = replays->settle();
+  if (std::ranges::any_of(counts, &ReplayCounts::outcomes)) verdict.replayed = counts;
+}
+
 Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& progress) {
   const RunSettings& settings = run.settings();
   Verdict verdict;
@@ -208,6 +226,11 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   Tally tally(settings, bands, evidence.written_off());
   FaultCosts faults(settings, bands, verdict.log.events, evidence.written_off(), extent,
                     reader.segments_aired());
+  std::optional<Replays> replays;
+  if (extent == Extent::kWholeRun && verdict.format > kFormatOf07) {
+    const auto threads = static_cast<std::uint32_t>(std::ceil(this_machine().cores));
+    replays.emplace(run, bands, ReplayEffort{.threads = threads, .progress = progress});
+  }
 
   const std::uint32_t segments = reader.segments();
   for (std::uint32_t segment = 0; segment < segments; ++segment) {
@@ -223,10 +246,12 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
       faults.add(outcomes, sent, verdict.cut_short.contains(segment), is_unfinished);
     }
     evidence.add(outcomes, plan, is_unfinished);
+    if (replays) replays->add(outcomes, plan);
     progress("Judging segments", segment + 1, segments);
   }
 
   verdict.totals = tally.totals();
+  weigh_excuses(settings.scenario, replays, verdict);
   verdict.shed = evidence.shed();
   verdict.worst = find_worst_phones(settings.scenario, tally.histories(), mix);
   verdict.fault_costs = faults.costs();

@@ -13,6 +13,7 @@
 #include "core/planner/report/peaks.h"
 #include "results/format/host_name.h"
 #include "results/outcomes/read_ahead.h"
+#include "results/replay/replays.h"
 #include "results/storage/run_directory.h"
 #include "results/tally/fault_costs.h"
 #include "results/tally/tally.h"
@@ -42,6 +43,11 @@ struct Verdict {
   // That of the hosts' reports. A simulation has none.
   std::optional<int> format;
   Totals totals;
+  // Some group falls short unless its absent outcomes are left out, or falls short even so.
+  bool needs_excuses = false;
+  // For each group. Empty unless it needs them, and some outcomes were absent or in doubt. Nor has
+  // a run any that is still on air, or that an earlier release played.
+  std::vector<ReplayCounts> replayed;
   WorstPhones worst;
   // For each group, the mean over the stored plans. Empty if there are none.
   std::vector<double> predicted;
@@ -90,12 +96,15 @@ struct Verdict {
   std::optional<FaultCost> unexplained;
 
   bool knows_backlog() const { return format > kFormatOf07; }
+  // With the replays in place of the group's absent outcomes and its misses in doubt.
+  std::optional<double> replayed_share(std::size_t group) const;
   double cpu_seconds() const;
   // The ruling, and what must not be overlooked beside it.
   std::string headline() const;
 };
 
-// Reads every outcome once. The first of these that applies decides:
+// Reads every outcome once, and adds any replay that it needs to the directory. The first of these
+// that applies decides:
 //
 // 1. kBroken for what no later report could mend: two plans for a segment, two batches under one
 //    key, or a host or receiver that was too slow to resume.
@@ -103,7 +112,8 @@ struct Verdict {
 // 3. kBroken if a group reached its target less often than promised, leaving out the misses that
 //    are in doubt.
 // 4. kIncomplete if a group falls short only by those, or was never present, or a segment that was
-//    heard has no stored plan, or another command lifted a fault, or may have.
+//    heard has no stored plan, or another command lifted a fault, or may have. So it is if a
+//    group falls short only with its replays.
 Verdict compute_verdict(const RunDirectory& run, Extent extent = Extent::kWholeRun,
                         const Progress& progress = no_progress);
 

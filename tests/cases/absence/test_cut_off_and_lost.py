@@ -30,8 +30,8 @@ def test_a_host_that_is_cut_off_and_then_lost_is_not_gone_from_what_it_played():
     conclude(first["verdict"] != "kept", f"{summary(first)}, and then {summary(truth)}")
 
 
-def rewind_to_the_start_of_a_cut(in_place):
-    text = "spread_ms = 0\npromise = 0.75\n" + FORTY_PHONES.read_text() + BLACKOUT
+def rewind_to_the_start_of_a_cut(in_place, promise):
+    text = f"spread_ms = 0\npromise = {promise}\n" + FORTY_PHONES.read_text() + BLACKOUT
     cluster = small_cluster(2, write("scenario.toml", text), supervised=False).start().serving()
     run = cluster.run("run", "--segments=8", "--wait=8").on_air()
     run.at(3.1)
@@ -43,18 +43,28 @@ def rewind_to_the_start_of_a_cut(in_place):
         then = (snapshot / "progress").read_bytes()
         (cluster.data("host-2") / "progress").replace(snapshot / "progress").write_bytes(then)
     cluster.start("host-2", data=cluster.data("host-2") if CONTROL else snapshot)
-    run.result()
-    down = sorted({row.segment for row in rows(run.out) if row.absent == "down"})
-    conclude(2 not in down, f"down in segments {down}")
+    verdict = run.result()
+    return cluster, verdict, sorted({row.segment for row in rows(run.out) if row.absent == "down"})
 
 
 @fault_case("V9")
 def test_nor_down_if_its_disk_is_then_rewound_to_the_start_of_the_cut():
     """With --control, it keeps its disk."""
-    rewind_to_the_start_of_a_cut(in_place=False)
+    _, _, down = rewind_to_the_start_of_a_cut(in_place=False, promise=0.75)
+    conclude(2 not in down, f"down in segments {down}")
 
 
 @fault_case("V14")
-def test_nor_if_that_leaves_no_sign_on_its_files():
-    """As when a whole volume is rolled back. With --control, it keeps its disk."""
-    rewind_to_the_start_of_a_cut(in_place=True)
+def test_if_that_leaves_no_sign_on_its_files_the_run_is_still_not_kept():
+    """As when a whole volume is rolled back. Every phone misses 3 of the 8 segments, so the truth
+    is 62.5%. Without what host 2 missed, that would read as 71% or more. A copy that is fetched
+    later must not be fooled either.
+
+    With --control, it keeps its disk.
+    """
+    cluster, verdict, down = rewind_to_the_start_of_a_cut(in_place=True, promise=0.7)
+    copy = cluster.fetch("copy").json
+    conclude(
+        "kept" not in (verdict["verdict"], copy["verdict"]),
+        f"{summary(verdict)}; down in segments {down}; a copy is {summary(copy)}",
+    )

@@ -116,7 +116,7 @@ def _check_outcomes(
         if was_off_air and check.unchanged.all():
             findings.figures[RETURNS] += 1
         was_off_air = bool((outcomes.cause == Cause.OFF_AIR).all())
-        tally.add(outcomes, reference, check.promised)
+        tally.add(outcomes, reference, check.promised, case.run.has_plan(segment))
         stalled = check.changed_in_a_stall
         unstalled.add(outcomes.replaced(stalled, reference), reference, check.promised)
         # A stall can spare a phone a corrupt packet, but then its bytes must show that.

@@ -54,6 +54,24 @@ class GroupTally:
         # The judged outcomes within the limits of promise 3, and the same in the simulation.
         self.promised = Counts(group.target_layer)
         self.simulated = Counts(group.target_layer)
+        # The judged outcomes that were absent or missed in doubt, and what a replay must give.
+        self.excused = 0
+        self.replayed = Counts(group.target_layer)
+
+    def needs_excuses(self, promise: float) -> bool:
+        judged = self.judged
+        return (
+            judged.scheduled > 0
+            and judged.target_layer > 0
+            and judged.reached / judged.scheduled < promise
+        )
+
+    def replayed_share(self) -> float | None:
+        judged = self.judged
+        reported = judged.present - judged.misses_in_doubt + self.excused
+        if not reported or not judged.target_layer:
+            return None
+        return (judged.reached + self.replayed.reached) / reported
 
 
 class Tally:
@@ -65,7 +83,9 @@ class Tally:
         self._causes = np.zeros(len(Cause), np.int64)
         self._unreported = 0
 
-    def add(self, run: Outcomes, simulated: Outcomes, promised: Mask) -> None:
+    def add(
+        self, run: Outcomes, simulated: Outcomes, promised: Mask, has_plan: bool = True
+    ) -> None:
         """Takes the segments in order. `promised` are the phones within promise 3's limits."""
         present = (run.rows > 0) & (run.absent == Absence.PRESENT)
         self._unreported += int((run.rows == 0).sum())
@@ -79,6 +99,10 @@ class Tally:
             tally.outside.add(run, members[~covered], present)
             tally.promised.add(run, judged, present & promised)
             tally.simulated.add(simulated, judged, present & promised)
+            in_doubt = (run.cause == Cause.IN_DOUBT) & (run.layer < tally.group.target_layer)
+            excused = (run.rows > 0) & (~present | in_doubt) & (tally.group.target_layer > 0)
+            tally.excused += int(excused[judged].sum())
+            tally.replayed.add(simulated, judged, excused & has_plan)
 
     def check_share(self, findings: Findings) -> None:
         """Bad luck, which the simulation shares, is the planner's risk and no fault's doing.
@@ -95,7 +119,12 @@ class Tally:
                 findings.violate(Rule.SHARE, f"{tally.group.name} reached its target in {share}")
 
     def check_verdict(self, report: dict[str, Any], findings: Findings) -> None:
-        figures = [("unreported", report["unreported"], self._unreported)]
+        figures: list[tuple[str, Any, Any]] = [
+            ("unreported", report["unreported"], self._unreported)
+        ]
+        figures.append(("needs_excuses", report["needs_excuses"], self._needs_excuses()))
+        stated_shares = [group["replayed_share"] for group in report["groups"]]
+        figures.append(("replayed_share", stated_shares, self._replayed_shares()))
         for cause in Cause:
             name = cause.name.lower()
             figures.append((f"cause {name}", report["causes"].get(name, 0), self._causes[cause]))
@@ -112,6 +141,13 @@ class Tally:
         findings.verdict = report["verdict"]
         if findings.verdict not in (right := self.right_verdicts()):
             findings.violate(Rule.VERDICT, f"{findings.verdict} in place of {' or '.join(right)}")
+
+    def _needs_excuses(self) -> bool:
+        return any(tally.needs_excuses(self._settings.promise) for tally in self._groups)
+
+    def _replayed_shares(self) -> list[float | None]:
+        is_needed = self._needs_excuses() and any(tally.excused for tally in self._groups)
+        return [tally.replayed_share() if is_needed else None for tally in self._groups]
 
     def _figures(
         self, whose: str, stated: dict[str, Any], counts: Counts
@@ -134,4 +170,6 @@ class Tally:
             right.append("incomplete")
         if self._unreported or not all(counts.present for counts in judged):
             right.append("incomplete")
-        return right or ["kept"]
+        shares = [share for share in self._replayed_shares() if share is not None]
+        is_flattered = min(shares, default=1) < self._settings.promise
+        return right or ["incomplete" if is_flattered else "kept"]

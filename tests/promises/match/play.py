@@ -162,7 +162,7 @@ class _Play:
         exports = (export(self._program, self._home / n, run.settings) for n in ("run", "simulate"))
         for segment, (exported, simulated) in enumerate(zip(*exports, strict=True)):
             recount.add(segment, run.batches(segment), exported, simulated)
-            tally.add(exported, simulated, exported.rows > 0)
+            tally.add(exported, simulated, exported.rows > 0, run.has_plan(segment))
         tally.check_verdict(verdict, findings)
         if findings.figures[UNTOUCHED] < findings.figures["outcomes scheduled"] / 4:
             findings.violate(Rule.EVIDENCE, "stalls of the machine spoilt most outcomes")

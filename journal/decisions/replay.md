@@ -1,0 +1,42 @@
+# Replaying absent outcomes
+
+A share leaves out the phones that were absent, and absence is inferred from evidence that can be missing. Two rounds of fixes each left
+new ways to a false `kept`. For [V14](../bugs/V14-volume-rolled-back-to-a-cut.md) there is even a proof that no rule can tell the two
+histories apart. So the figure that users act on must not rest on that inference.
+
+## Options
+
+| Option | Against |
+|---|---|
+| Keep mending the rules | It cannot end, by that proof. |
+| One rule: excuse two segments after any silence | An overloaded or crashing host could fall silent and be excused. By a search of the tests it would also disturb up to 192 of 415 cases, 44 of 92 schedules and 9 of 29 planted bugs. |
+| Excuse nothing | Sound, and it would let 1,300 lines go. But one restart among two hosts costs a run of 30 s about 3%. **Kept as a figure:** `needs_excuses`. |
+| Replay, and add only the misses to the share | Biased, since the hits would be left out. It also makes absence depend on the decode. |
+| Replay, and count the results as outcomes | A decode off the clock would count as on time. |
+| **Replay into a second share, and need both** | Chosen. |
+
+If only the second share falls short, the run is `incomplete` and not `broken`. The absence may be true, and then the promise held.
+
+A replay finds the radio's misses. It cannot find a hidden overload or crash, since it has no clock. Only a verdict that needs no excuse
+is proof against those.
+
+## Details
+
+- **One routine serves `run` and `report`.** The verdict notes which phones the store lacks as it reads each segment, and decodes them at
+  the end if the promise needs excuses. So a copy that is fetched later, a run whose operator died and a read-only copy all get the same
+  verdict. We first meant to read the segments a second time. That costs a second pass, and reports can arrive between the two.
+- **The store is only a cache.** A record is checksummed together with the run, the segment and the plan's digest. Damage costs the work again.
+- **The packets always carry made-up bytes.** The design had the real video, and other bytes where its files are away. No outcome depends on
+  the bytes, so the second way is enough. They are random and not zeros, which any wrong sum would decode.
+- **A segment with no stored plan counts as missed.** Nothing can be decoded, and most often nothing was sent.
+- **Runs of 0.7.0 and earlier are not replayed,** since they keep their verdicts.
+
+## On air
+
+The verdict would otherwise have to decode all of a match's lost hosts at its end. So `run` fills the store every 10 s.
+
+- It starts with the first trouble that the operator sees. A calm run reads nothing and starts no thread that could compete.
+- Its threads have the scheduler's idle class, and at most a quarter of the cores.
+- It does not ask whether the promise will need excuses. If not, the waste is under 1% of the crowd's work, and asking would take a tally.
+- It also replays hosts that are merely silent. A gap shows only when its host returns, and to revisit segments would take quadratic time.
+

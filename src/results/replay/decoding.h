@@ -1,0 +1,35 @@
+// Decodes phones off the clock, as `simulate` would: each from its own losses, with the whole
+// block.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <stop_token>
+#include <vector>
+
+#include "core/base/progress.h"
+#include "core/phone/outcome.h"
+#include "results/storage/run_directory.h"
+
+namespace layercast::inline results {
+
+// Some phones of a segment that has a stored plan.
+struct ReplayJob {
+  std::uint32_t segment = 0;
+  PlanDigest plan = 0;
+  std::vector<std::uint32_t> phones;
+  std::vector<Outcome> outcomes;  // Of those, once they are decoded.
+};
+
+struct ReplayEffort {
+  // They are started for the purpose, and so have the caller's priority.
+  std::uint32_t threads = 1;
+  std::stop_token stop;
+  Progress progress = no_progress;
+};
+
+// The packets carry made-up bytes of the video's sizes, since no outcome depends on which they are.
+// So it needs none of the video's files. False if it was stopped, and no outcome is valid then.
+bool decode(const RunDirectory& run, std::span<ReplayJob> jobs, const ReplayEffort& effort);
+
+}  // namespace layercast::inline results
