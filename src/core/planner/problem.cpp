@@ -222,8 +222,13 @@ bool Problem::has_fades() const {
                      [](const PhoneChannel& channel) { return !channel.is_memoryless(); });
 }
 
-bool Problem::drifts() const {
-  return any_channel(*scenario_, [](const PhoneChannel& channel) { return channel.drifts(); });
+double Problem::sample_margin() const {
+  double margin = 0;
+  for (const Group& group : scenario_->groups) {
+    if (const auto sampled = PhoneChannel({&group.loss}, 0).sampled)
+      margin = std::max(margin, sampled->margin);
+  }
+  return margin;
 }
 
 }  // namespace layercast::inline planner

@@ -10,7 +10,7 @@
 #include <span>
 #include <vector>
 
-#include "core/planner/evaluation/phone_sets.h"
+#include "core/planner/channels/phone_sets.h"
 #include "core/planner/made_once.h"
 #include "core/scenario/scenario.h"
 
@@ -113,7 +113,9 @@ class Problem {
   bool counts_slots() const;
   // Whether any phone's losses come in bursts, be it promised anything or not.
   bool has_fades() const;
-  bool drifts() const;
+  // The widest at which a certificate stops, as a share of its limit. It is 0 if every phone has
+  // exact odds or a proof.
+  double sample_margin() const;
 
  private:
   struct Restricted;

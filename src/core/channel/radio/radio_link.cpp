@@ -42,7 +42,7 @@ double RadioLink::memory(double placement, double ms) const {
   double most = 0;
   for (std::size_t mode = 0; mode < thresholds_db.size(); ++mode) {
     const SeatLink link(*this, placement, mode);
-    if (const TwoStateChain chain = link.chain(); !chain.is_memoryless())
+    if (const TwoStateChain chain = link.chain_at(); !chain.is_memoryless())
       most = std::max(most, chain.memory(ms));
     // A drift that lasts n stretches multiplies a long sum's variance by n, as this ratio does.
     const double stretches = 1000 * propagation->drift().every_s / ms;

@@ -94,16 +94,16 @@ SeatLink::SeatLink(const RadioLink& link, double placement, std::size_t mode)
                  link.thresholds_db[std::min(mode, link.thresholds_db.size() - 1)]),
       is_independent_(link.is_independent) {}
 
-TwoStateChain SeatLink::chain(int drift_step) const {
+TwoStateChain SeatLink::chain_at(double offset_db) const {
   if (is_independent_) return {.bad_share = mean_loss()};
-  const double margin_db = margin_db_ + propagation_->drift().offset_db(drift_step);
+  const double margin_db = margin_db_ + offset_db;
   if (const std::optional<Fading>& fading = propagation_->fading())
     return fading->chain_at(margin_db);
   return {.bad_share = propagation_->loss_at(margin_db)};
 }
 
 TickLimits SeatLink::limits(int drift_step) const {
-  const TwoStateChain states = chain(drift_step);
+  const TwoStateChain states = chain_at(propagation_->drift().offset_db(drift_step));
   const std::optional<double> ms = tick_ms();
   const double settles = ms && !states.is_memoryless() ? states.forget_rate * *ms : 1;
   const double bad_below = settles * states.bad_share;

@@ -36,9 +36,9 @@ class SeatLink {
   const Propagation& propagation() const { return *propagation_; }
   double mean_loss() const { return propagation_->mean_loss_at(margin_db_); }
   bool drifts() const { return !is_independent_ && propagation_->drifts(); }
-  bool is_memoryless() const { return !drifts() && chain().is_memoryless(); }
+
   // During one spell of the drift. Without any, it is the whole law.
-  TwoStateChain chain(int drift_step = 0) const;
+  TwoStateChain chain_at(double offset_db = 0) const;
   TickLimits limits(int drift_step) const;
   // From one tick to the next, on average. Without fading, each slot has one tick instead.
   std::optional<double> tick_ms() const;

@@ -28,7 +28,7 @@ Clump bad_draws(const UsedSlots& slots, std::span<const PlacedLayer> layers, con
                 const Sampling& sampling) {
   const LossModel own = own_losses(group.loss);
   const LossModel shared = shared_losses(group.loss);
-  const bool leans = shared.group_fades || shared.cell_fades;
+  const bool leans = has_shared_fades({&shared});
   const std::size_t batches = batches_for(slots, sampling.batches, 2);
   std::array<double, 3> moments{};
   PathSet own_paths(slots, {across(own, group.coverage, 0.5)}, batches + moments.size() - 1,

@@ -7,10 +7,10 @@
 
 #include "core/base/parallel.h"
 #include "core/base/random.h"
-#include "core/planner/evaluation/fresh_phones.h"
-#include "core/planner/evaluation/phase_walk.h"
+#include "core/planner/channels/chain/phase_walk.h"
+#include "core/planner/channels/fresh_phones.h"
+#include "core/planner/channels/trace/trace_cover.h"
 #include "core/planner/evaluation/phone_sample.h"
-#include "core/planner/evaluation/trace_cover.h"
 #include "core/planner/probability/chance.h"
 
 namespace layercast::inline planner {
@@ -72,10 +72,9 @@ class FailureSum {
         inquiry_(inquiry),
         is_solved_(are_solved(cases, phones.size())),
         most_(most_rounds(cases, phones.front().phone, inquiry)),
-        fine_(PhoneChannel(phones.front().phone, 0).drifts()
-                  ? kMarginUnderDrift * inquiry.limit /
-                        (inquiry.effort == Effort::kThorough ? 2 : 1)
-                  : 0),
+        fine_(
+            PhoneChannel(phones.front().phone, 0).sampled.value_or(PhoneChannel::Sampled()).margin *
+            inquiry.limit / (inquiry.effort == Effort::kThorough ? 2 : 1)),
         random_(Stream::kPlanCertificate, {cases.key, key, inquiry.steering_picks}) {
     for (const auto& [phone, weight] : phones)
       open_.push_back({{cases, phone, on_traces, rarity_of(inquiry)}, weight});

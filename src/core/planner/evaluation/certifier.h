@@ -10,17 +10,14 @@
 
 #include <span>
 
+#include "core/planner/channels/phone_sets.h"
 #include "core/planner/evaluation/cases.h"
-#include "core/planner/evaluation/phone_sets.h"
 #include "core/planner/probability/certainty.h"
 
 namespace layercast::inline planner {
 
 // How many paths may go into telling a failure from a limit that it is near.
 enum class Effort { kUsual, kThorough };
-
-// No recursion helps a sample under drift, so it stops at a margin of this share of the limit.
-inline constexpr double kMarginUnderDrift = 0.04;
 
 // It ends as soon as the bound is within `limit`, or plainly never will be.
 struct Inquiry {

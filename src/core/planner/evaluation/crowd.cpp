@@ -34,13 +34,4 @@ PathMix across(const LossModel& loss, double coverage, double shift) {
   return phones;
 }
 
-LossModel own_losses(LossModel loss) {
-  loss.group_fades = loss.cell_fades = std::nullopt;
-  return loss;
-}
-
-LossModel shared_losses(const LossModel& loss) {
-  return {.group_fades = loss.group_fades, .cell_fades = loss.cell_fades};
-}
-
 }  // namespace layercast::inline planner

@@ -16,8 +16,4 @@ PathSet crowd_paths(const Scenario& scenario, const UsedSlots& slots, std::size_
 // Phones at even steps through the judged ones, `shift` of a step from the best.
 PathMix across(const LossModel& loss, double coverage, double shift);
 
-// The part of a channel that each phone has to itself, and the fades that it shares with others.
-LossModel own_losses(LossModel loss);
-LossModel shared_losses(const LossModel& loss);
-
 }  // namespace layercast::inline planner

@@ -6,9 +6,9 @@
 #include <map>
 
 #include "core/base/parallel.h"
+#include "core/planner/channels/phone_sets.h"
 #include "core/planner/evaluation/bad_draws.h"
 #include "core/planner/evaluation/crowd.h"
-#include "core/planner/evaluation/phone_sets.h"
 #include "core/planner/probability/chance.h"
 
 namespace layercast::inline planner {
@@ -47,17 +47,6 @@ double repeat_of(const Timeline& timeline, const Broadcast& broadcast,
   if (one <= kLeastChance || one >= 1) return 0;
   const double both_fail = 2 * one - Evaluator::odds_of(results).failure;
   return std::clamp((both_fail / one - one) / (1 - one), 0.0, 1.0);
-}
-
-// The most that one of the phone's chains remembers of the segment before.
-double memory_over_frame(const FrameTiming& frame, const PhoneModel& phone) {
-  const std::optional<RadioLink>& radio = phone.loss->radio;
-  double most = radio ? radio->memory(phone.placement, frame.segment_ms) : 0;
-  for (const std::optional<TwoStateChain>& chain : PhoneChannel(phone, 0).chains) {
-    if (!chain || chain->is_memoryless()) continue;
-    most = std::max(most, std::abs(chain->memory(chain->units_in(frame.slots, frame.segment_ms))));
-  }
-  return most;
 }
 
 // Follows hundreds of phones through the run. Of a long run it looks at every few segments.
@@ -247,7 +236,7 @@ static GroupFailure measure_as_modelled(const Scenario& scenario, const Timeline
     // Each word of that sample has one seat.
     failure.has_unseen_spots = spot_edges(group.loss).size() * kWordLanes > failure.misses.size();
   }
-  if (group.loss.group_fades || group.loss.cell_fades) {
+  if (has_shared_fades({&group.loss})) {
     failure.clumps = shared_fade_clumps(broadcast.slots, layers, group, sampling);
     // Shared fades and a phone's own each last as long as they do without the other.
     const LossModel own = own_losses(group.loss);
@@ -286,7 +275,7 @@ GroupFailure measure_group_failure(const Scenario& scenario, const PlannedRun& r
   const std::uint32_t in_plan = scenario.target_in_plan(group);
   const Timeline timeline = run.policy().timeline();
   const bool has_fades =
-      group.loss.group_fades || group.loss.cell_fades ||
+      has_shared_fades({&group.loss}) ||
       memory_over_frame(timeline.frame(), {&group.loss, group.coverage}) > kLongMemory;
   const std::vector<Pick> strata =
       has_fades && !run.is_steady() ? strata_sending(run, in_plan) : std::vector<Pick>();

@@ -15,9 +15,9 @@
 #include <span>
 #include <vector>
 
+#include "core/planner/channels/chain/recursion.h"
 #include "core/planner/evaluation/path_outcomes.h"
 #include "core/planner/probability/chance.h"
-#include "core/planner/probability/recursion.h"
 
 namespace layercast::inline planner {
 

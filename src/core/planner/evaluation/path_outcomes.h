@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "core/planner/channels/loss_kind.h"
 #include "core/planner/probability/placed_layer.h"
-#include "core/planner/sampling/path_sampler.h"
 
 namespace layercast::inline planner {
 

@@ -56,7 +56,8 @@ PickSample PhoneSample::draw(std::span<const Pick> picks, std::size_t rounds,
                              std::uint64_t key) const {
   // Each thread makes a sampler of its own, which takes as long as a few rounds.
   constexpr std::size_t kRoundsAtOnce = 48;
-  // A trace may fail any path, however the fades lean.
+  // A trace may fail any path, however the fades lean. Their weights reach this.
+  constexpr double kHeaviestPath = kLaneWords;
   const bool fails_any_path = has_trace(phone_) && has_shared_fades(phone_);
   PickSample sample{rounds, std::vector<PickFailure>(picks.size())};
   std::vector<double> unseen(rounds);
@@ -79,8 +80,8 @@ PickSample PhoneSample::draw(std::span<const Pick> picks, std::size_t rounds,
   in_parallel(divide_up(rounds, kRoundsAtOnce), threads_for(cases_->slots.size()), take_turn);
   sample.one_failure =
       std::accumulate(unseen.begin(), unseen.end(), 0.0) / static_cast<double>(rounds * kLanes);
-  // Most failures lie far down the drift, and the few that a sample may miss weigh more.
-  if (PhoneChannel(phone_, 0).drifts()) sample.one_failure *= LeaningDrift::kShifts;
+  if (const auto sampled = PhoneChannel(phone_, 0).sampled)
+    sample.one_failure *= sampled->unseen_weight;
   return sample;
 }
 

@@ -7,7 +7,7 @@
 
 #include "core/base/parallel.h"
 #include "core/base/random.h"
-#include "core/planner/evaluation/fresh_phones.h"
+#include "core/planner/channels/fresh_phones.h"
 #include "core/planner/probability/chance.h"
 
 namespace layercast::inline planner {

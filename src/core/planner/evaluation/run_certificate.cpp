@@ -5,8 +5,8 @@
 
 #include "core/base/parallel.h"
 #include "core/base/random.h"
-#include "core/planner/evaluation/echo_excess.h"
-#include "core/planner/evaluation/trace_cover.h"
+#include "core/planner/channels/seat/echo_excess.h"
+#include "core/planner/channels/trace/trace_cover.h"
 #include "core/planner/made_once.h"
 
 namespace layercast::inline planner {

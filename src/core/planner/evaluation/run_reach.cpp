@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "core/base/parallel.h"
-#include "core/planner/evaluation/phone_sets.h"
+#include "core/planner/channels/phone_sets.h"
 #include "core/planner/probability/chance.h"
 #include "core/scenario/moves.h"
 

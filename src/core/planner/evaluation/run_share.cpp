@@ -5,7 +5,7 @@
 #include <map>
 #include <numeric>
 
-#include "core/planner/evaluation/echo_excess.h"
+#include "core/planner/channels/seat/echo_excess.h"
 #include "core/planner/made_once.h"
 #include "core/planner/probability/chance.h"
 

@@ -6,8 +6,9 @@
 #include <numeric>
 
 #include "core/base/parallel.h"
-#include "core/planner/evaluation/echo_excess.h"
-#include "core/planner/evaluation/phone_sets.h"
+#include "core/planner/channels/phone_sets.h"
+#include "core/planner/channels/seat/echo_excess.h"
+#include "core/planner/channels/variations.h"
 #include "core/planner/evaluation/run_share.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/run/bisection.h"
@@ -15,73 +16,6 @@
 
 namespace layercast::inline planner {
 namespace {
-
-template <typename... Cases>
-struct OneOf : Cases... {
-  using Cases::operator()...;
-};
-template <typename... Cases>
-OneOf(Cases...) -> OneOf<Cases...>;
-
-// A chain's two states may be given either way round.
-LossModel with_bad_state_worse(LossModel model) {
-  auto* chain = std::get_if<GilbertElliott>(&model.process);
-  if (chain != nullptr && chain->loss_good > chain->loss_bad) {
-    std::swap(chain->p, chain->r);
-    std::swap(chain->loss_good, chain->loss_bad);
-  }
-  return model;
-}
-
-// The same kind of channel, with fades as long, at this mean loss of its own. Nothing for a trace,
-// or where the model cannot have that mean.
-std::optional<LossModel> with_mean_loss(const LossModel& model, double loss) {
-  LossModel changed = with_bad_state_worse(model);
-  const auto set_range = [&](auto& process) {
-    process.loss = {loss, loss};
-    return loss <= 1;
-  };
-  const bool possible = std::visit(
-      OneOf{[&](IndependentLoss& process) { return set_range(process); },
-            [&](TimedBursts& process) { return set_range(process); },
-            [&](SlotBursts& process) {
-              return set_range(process) && loss <= process.burst_packets * (1 - loss);
-            },
-            [&](GilbertElliott& process) {
-              process.p = process.r * (loss - process.loss_good) / (process.loss_bad - loss);
-              return process.r > 0 && process.p >= 0 && process.p <= 1;
-            },
-            [](TraceReplay& /*process*/) { return false; }},
-      changed.process);
-  return possible ? std::optional(changed) : std::nullopt;
-}
-
-// The same mean loss, in fades that last `factor` times as long, or as short as its steps allow.
-LossModel with_slower_process(LossModel model, double factor) {
-  std::visit(OneOf{[](IndependentLoss& /*process*/) {},
-                   [&](TimedBursts& process) { process.burst_ms *= factor; },
-                   [&](SlotBursts& process) {
-                     process.burst_packets =
-                         std::max(process.burst_packets * factor,
-                                  std::min(process.burst_packets, 1 / (1 - process.loss.worst)));
-                   },
-                   [&](GilbertElliott& process) {
-                     const double slower = std::max(factor, std::min(process.p + process.r, 1.0));
-                     process.p /= slower;
-                     process.r /= slower;
-                   },
-                   [&](TraceReplay& process) { process.interval_ms *= factor; }},
-             model.process);
-  return model;
-}
-
-// Likewise in the traces of its modes.
-LossModel with_longer_fades(LossModel model, double factor) {
-  for (ModeLoss& mode : model.modes) {
-    if (mode.trace) mode.trace->interval_ms *= factor;
-  }
-  return with_slower_process(std::move(model), factor);
-}
 
 bool is_one_of_many(const Scenario& scenario) {
   return Precision::for_groups_of(scenario, 8).sampling.batches < 4;
@@ -140,9 +74,8 @@ class HeadroomSearch {
 
   void find_loss(Headroom& room) const {
     constexpr double kUsualLoss = 0.25;
-    if (std::holds_alternative<TraceReplay>(group_.loss.process)) return;
-    const auto* chain = std::get_if<GilbertElliott>(&group_.loss.process);
-    const double least = chain != nullptr ? chain->loss_good : 0;
+    const std::optional<double> least = least_mean_loss(group_.loss);
+    if (!least) return;
     bool ends_with_the_model = false;
     const auto keeps = [&](double loss) {
       const std::optional<LossModel> changed = with_mean_loss(group_.loss, loss);
@@ -151,42 +84,20 @@ class HeadroomSearch {
       return false;
     };
     std::optional<double> found =
-        edge_near(kUsualLoss, std::max(kSmallChance, least), 1, halvings(), keeps);
-    if (!found && keeps(least)) found = least;
+        edge_near(kUsualLoss, std::max(kSmallChance, *least), 1, halvings(), keeps);
+    if (!found && keeps(*least)) found = least;
     if (ends_with_the_model || found == 1) return;
     room.loss = found;
     room.no_loss_will_do = !found;
   }
 
   void find_fades(Headroom& room) const {
-    constexpr double kShareOfSegment = 0.01;
-    const LossProcess& process = group_.loss.process;
-    const bool has_mode_traces = std::ranges::any_of(
-        group_.loss.modes, [](const ModeLoss& mode) { return mode.trace.has_value(); });
-    if (has_mode_traces || !std::holds_alternative<IndependentLoss>(process))
-      room.fades = longest_fades(group_.loss, with_longer_fades);
-    // `burst_ms` leaves the traces as they are.
-    std::optional<double> factor = has_mode_traces && !std::holds_alternative<TraceReplay>(process)
-                                       ? longest_fades(group_.loss, with_slower_process)
-                                       : room.fades;
-    double now_ms = 0;
-    const auto as_timed = [&](const auto& counted) {
-      LossModel timed = group_.loss;
-      now_ms = kShareOfSegment * scenario_.segment_ms;
-      timed.process = TimedBursts{counted.loss, now_ms};
-      factor = longest_fades(timed, with_slower_process);
-    };
-    std::visit(OneOf{[&](const TimedBursts& bursts) { now_ms = bursts.burst_ms; },
-                     [&](const GilbertElliott& chain) {
-                       if (chain.r > 0)
-                         now_ms =
-                             (chain.step_ms > 0 ? chain.step_ms : scenario_.timing().slot_ms()) /
-                             chain.r;
-                     },
-                     [](const TraceReplay& /*replay*/) {}, as_timed},
-               process);
+    if (has_own_bursts(group_.loss)) room.fades = longest_fades(group_.loss, with_longer_fades);
+    const auto [ms, timed] = bursts_in_time(group_.loss, scenario_.timing());
+    const std::optional<double> factor =
+        timed ? longest_fades(*timed, with_slower_process) : room.fades;
     room.no_fades_will_do = !factor;
-    if (now_ms > 0 && factor && *factor < kLongestFadesTried) room.burst_ms = now_ms * *factor;
+    if (ms > 0 && factor && *factor < kLongestFadesTried) room.burst_ms = ms * *factor;
   }
 
   void find_sinr(Headroom& room) const {
@@ -309,12 +220,6 @@ Reach quality_at_sinr(const Scenario& scenario, const Group& group, const Alloca
   if (from == to) return reach_at(broadcast, {&seat, from}, broadcast.layers.size(), sampling);
   return reach_over(broadcast, seat, from, to, broadcast.layers.size(),
                     {.sampling = sampling, .points = 2});
-}
-
-LossModel at_sinr(LossModel model, double sinr_db) {
-  if (model.radio)
-    model.radio->seats = std::make_shared<const SeatMap>(SeatMap{.sinr_db = {sinr_db}});
-  return model;
 }
 
 }  // namespace layercast::inline planner

@@ -60,7 +60,4 @@ std::vector<QualityAtLoss> quality_by_loss(const Scenario& scenario, const Group
 Reach quality_at_sinr(const Scenario& scenario, const Group& group, const Allocation& allocation,
                       double sinr_db);
 
-// The same channel, with all seats at that mean.
-LossModel at_sinr(LossModel model, double sinr_db);
-
 }  // namespace layercast::inline planner

@@ -6,9 +6,9 @@
 #include <numeric>
 #include <utility>
 
+#include "core/planner/channels/trace/stacked_traces.h"
 #include "core/planner/report/assessment.h"
 #include "core/planner/report/event_risk.h"
-#include "core/planner/report/stacked_traces.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/scenario/limits.h"

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "core/base/parallel.h"
+#include "core/planner/channels/variations.h"
 #include "core/planner/run/bisection.h"
 
 namespace layercast::inline planner {

@@ -18,8 +18,7 @@ constexpr double kMostCorrection = 8;
 // Where an attempt that fails takes long, a wider margin is taken if it costs little.
 double usual_doubt(const Policy& policy) {
   constexpr double kLittleCost = 0.03;
-  const double doubt =
-      tolerances_for(policy).doubt + (policy.problem().drifts() ? kMarginUnderDrift : 0);
+  const double doubt = tolerances_for(policy).doubt + policy.problem().sample_margin();
   if (policy.has_one_plan()) return doubt;
   const bool is_cheap = policy.goal == Goal::kBitrate && policy.cost_at_aims() < kLittleCost;
   // A mean over many phones is sampled less closely than one phone.

@@ -129,8 +129,8 @@ std::optional<CertifiedRun> certified_with_room(Policy policy) {
     if (std::optional<CertifiedRun> found = certified(policy, Effort::kUsual)) return found;
   }
   std::vector<double> steps{4, 4, 4, 4, 30, 30, 1000, 1000};
-  // Under drift, failures fall so slowly that one such step may take all the spare slots.
-  if (policy.problem().drifts()) steps.insert(steps.begin(), {1.05, 1.1, 1.2, 1.4, 2});
+  // Sampled failures may fall so slowly that one such step takes all the spare slots.
+  if (policy.problem().sample_margin() > 0) steps.insert(steps.begin(), {1.05, 1.1, 1.2, 1.4, 2});
   for (const double more : steps) {
     for (Terms& terms : policy.terms) terms.correction *= more;
     if (settle_prices(policy).ratio > 1) break;

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "core/base/parallel.h"
-#include "core/planner/sampling/path_sampler.h"
+#include "core/planner/channels/loss_kind.h"
 
 namespace layercast::inline planner {
 

@@ -12,7 +12,7 @@
 #include <span>
 #include <vector>
 
-#include "core/planner/probability/phone_channel.h"
+#include "core/planner/channels/phone_channel.h"
 
 namespace layercast::inline planner {
 

@@ -3,14 +3,14 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <numbers>
 #include <numeric>
 
 #include "core/base/parallel.h"
-#include "core/planner/evaluation/echo_excess.h"
+#include "core/planner/channels/chain/recursion.h"
+#include "core/planner/channels/seat/echo_excess.h"
+#include "core/planner/channels/seat/seat_losses.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/probability/rank.h"
-#include "core/planner/probability/recursion.h"
 #include "core/planner/sampling/path_set.h"
 #include "core/scenario/limits.h"
 
@@ -60,39 +60,6 @@ std::vector<double> sampled_counts(const UsedSlots& slots, const Lane& lane, std
   const double all_counts = std::accumulate(counts.begin(), counts.end(), 0.0);
   for (double& chance : counts) chance /= all_counts;
   return counts;
-}
-
-// The same for fading under a slow drift, as if no block met two spells. That errs by a little, but
-// evenly, and sees rare failures as no sample does. Empty for other channels.
-std::vector<double> counts_over_drift(const UsedSlots& slots, PhoneModel phone, std::uint8_t mode) {
-  constexpr double kDeviations = 5;
-  constexpr double kWidestStepDb = 1;
-  const std::optional<SeatLink> link = PhoneChannel(phone, mode).radio;
-  if (!phone.loss->radio || !link || !link->drifts() || !link->tick_ms() || slots.size() == 0 ||
-      link->spell_ms() < 2 * slots.ms.back())
-    return {};
-  const Propagation& propagation = *phone.loss->radio->propagation;
-  const double deviation_db = propagation.drift().deviation_db;
-  LossModel still = *phone.loss;
-  RadioLink& radio = still.radio.emplace(*phone.loss->radio);
-  radio.propagation = std::make_shared<const Propagation>(propagation.fading(), SlowDrift());
-  const double seat_db = radio.seats->at(phone.placement);
-  phone.loss = &still;
-
-  const double step = std::min(0.5, kWidestStepDb / deviation_db);
-  const auto reach = static_cast<int>(kDeviations / step);
-  std::vector<double> mean(slots.size() + 1);
-  for (int index = -reach; index <= reach; ++index) {
-    const double deviations = index * step;
-    radio.seats =
-        std::make_shared<const SeatMap>(SeatMap{.sinr_db = {seat_db + deviations * deviation_db}});
-    const std::vector<double> counts = exact_counts({phone, mode}, slots);
-    if (counts.empty()) return {};
-    const double weight =
-        step * portable_exp(-deviations * deviations / 2) / std::sqrt(2 * std::numbers::pi);
-    for (std::size_t heard = 0; heard < mean.size(); ++heard) mean[heard] += weight * counts[heard];
-  }
-  return mean;
 }
 
 // The same under all but the seat's link. Empty where the recursion is quick enough.

@@ -3,7 +3,7 @@
 
 #include <cmath>
 
-#include "core/planner/evaluation/phone_sets.h"
+#include "core/planner/channels/phone_sets.h"
 #include "core/planner/report/assessment.h"
 #include "core/planner/report/peaks.h"
 #include "core/planner/scenarios.h"

@@ -6,8 +6,8 @@
 #include <numbers>
 #include <numeric>
 
-#include "core/planner/probability/recursion.h"
-#include "core/planner/sampling/path_sampler.h"
+#include "core/planner/channels/chain/recursion.h"
+#include "core/planner/channels/loss_kind.h"
 #include "support/radio_links.h"
 
 namespace layercast {

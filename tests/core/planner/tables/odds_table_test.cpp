@@ -5,7 +5,7 @@
 #include <cmath>
 
 #include "core/base/random.h"
-#include "core/planner/probability/recursion.h"
+#include "core/planner/channels/chain/recursion.h"
 #include "core/planner/scenarios.h"
 
 namespace layercast {
