@@ -30,6 +30,8 @@ We generated 2,420 aligned tables with an empty cell and a cell with a blank, an
 
 We chose the last, which alone covers V404, V476 and V477: a refusal has a cure, and a wrong plan goes unseen. The second is in [a patch](../patches/tables-one-flush-cell.patch). The generator made no centred columns.
 
+[A shorter rule](../decisions/rows-that-are-no-readings.md#where-the-lines-came-from) has since replaced it.
+
 ## Cost
 
 27 more of the 6,000 ragged tables are refused, since they look shifted by chance. Quotes settle it.

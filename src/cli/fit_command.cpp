@@ -86,7 +86,7 @@ class FitCommand : public Command {
                      "Or else the fewest packets a second, as between key frames");
     options.optional("--surplus", surplus_, "What a negative loss is: late or duplicates");
     options.flag("--late-polls", late_polls_, "Whether a silence that may be a late poll is one");
-    options.flag("--joined", joined_, "The files are pieces of one walk");
+    options.flag("--joined", joined_, "Whether the files are pieces of one walk");
     options.flag("--restarts", restarts_, "Whether the sender started again between the pieces");
     options.flag("--short-outages", short_outages_, "No outage lasted a turn of a narrow counter");
     options.optional("--segment-ms", goal_.segment_ms, "The segments to fit for (default 1000)");
@@ -147,7 +147,7 @@ class FitCommand : public Command {
     if (slowest_rate_) keys["slowest_rate"] = *slowest_rate_;
     if (surplus_) keys["surplus"] = *surplus_;
     if (late_polls_) keys["late_polls"] = *late_polls_;
-    if (joined_) keys["joined"] = true;
+    if (joined_) keys["joined"] = *joined_;
     if (restarts_) keys["restarts"] = *restarts_;
     if (short_outages_) keys["short_outages"] = true;
     keys["interval_ms"] = interval_ms_;
@@ -271,8 +271,8 @@ class FitCommand : public Command {
   std::optional<std::string> column_, skips_, empty_, surplus_;
   std::optional<double> slowest_rate_;
   std::optional<std::uint32_t> sent_, first_, wrap_bits_;
-  std::optional<bool> replies_, totals_, restarts_, late_polls_;
-  bool joined_ = false, short_outages_ = false, even_rows_ = false;
+  std::optional<bool> replies_, totals_, restarts_, late_polls_, joined_;
+  bool short_outages_ = false, even_rows_ = false;
   TraceReplay replay_;
   std::vector<RowCounts> counts_;
   std::optional<TraceFit> if_scattered_;

@@ -167,12 +167,13 @@ TraceReplay FileAttachments::read_trace(const Setting& trace) {
 }
 
 SeatMap FileAttachments::read_seats(const Setting& table) {
-  table.allow_only({"file", "column"});
+  table.allow_only({"file", "column", "where", "empty", "skips"});
   const Path file = directory_ / table["file"].text();
-  std::optional<std::string> column;
-  if (table["column"]) column = column_name(table["column"]);
+  const TraceOptions options = read_options(table, TraceFormat::kOneIsLost);
+  if (options.empty == EmptyRow::kReceived) table["empty"].refuse(R"(must be "lost" or "nothing")");
   return read_for(table, [&] {
-    return read_seats_table({inputs_.read(file, kMaxTableFileBytes), file, notes_}, column);
+    return read_seats_table({inputs_.read(file, kMaxTableFileBytes), file, notes_}, options.column,
+                            options);
   });
 }
 

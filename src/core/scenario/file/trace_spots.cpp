@@ -111,8 +111,44 @@ void refuse_numbers_without_a_gap(const std::string& source, RowCounts walk,
       "(--sent) or `first` (--first)");
 }
 
-TraceOptions read_options(const Setting& trace) {
-  const auto format = static_cast<TraceFormat>(trace["format"].choice(kTraceFormatNames));
+// As spots, pieces would lose the outages between them.
+void refuse_pieces_of_a_walk(const std::vector<TraceFile>& files, double interval_ms) {
+  constexpr double kMostNumbers = 3000, kMostMs = 60'000;
+  const auto runs_on = [&](const TraceFile& one, const TraceFile& next) {
+    const double ms = (next.times.first - one.times.last) / one.times.step * interval_ms;
+    const double numbers = next.numbers.first - one.numbers.last;
+    return (ms >= 0 && ms < kMostMs) || (numbers > 0 && numbers <= kMostNumbers);
+  };
+  std::size_t joins = 0;
+  for (std::size_t at = 1; at < files.size(); ++at)
+    joins += runs_on(files[at - 1], files[at]) || runs_on(files[at], files[at - 1]);
+  if (joins == 0 || 2 * joins + 1 < files.size()) return;
+  throw BadInput(
+      "the files' numbers or times run on from one to the next. If they are pieces of one walk, "
+      "add joined = true (--joined), and if each is a spot, joined = false (--joined=false)");
+}
+
+TraceFile read_trace_file(const TableFile& file, const TraceOptions& options) {
+  constexpr std::array kCaptures{"\xd4\xc3\xb2\xa1", "\xa1\xb2\xc3\xd4", "\x4d\x3c\xb2\xa1",
+                                 "\xa1\xb2\x3c\x4d", "\n\r\r\n"};
+  if (std::ranges::count(kCaptures, file.text.substr(0, 4)) > 0) {
+    throw BadInput(file.name +
+                   ": is a packet capture; make a table of it with tshark -r FILE -d "
+                   "udp.port==PORT,rtp -Y rtp -T fields -e rtp.seq");
+  }
+  for (std::string_view rest = without_byte_order_mark(file.text); !rest.empty();) {
+    const std::string_view line = take_line(rest);
+    if (line.starts_with('#') || line.find("icmp_seq=") == line.npos) continue;
+    throw BadInput(file.name +
+                   ": is a log of ping; cut out the numbers of its prompt replies with " +
+                   R"(grep -oP 'seq=\K\d+(?=.* (ttl|hlim)=\d+\b(?!\D*\d{3}))')");
+  }
+  return read_trace_table(file, options);
+}
+
+}  // namespace
+
+TraceOptions read_options(const Setting& trace, TraceFormat format) {
   const auto for_format = [&](std::string_view key, TraceFormat only) {
     const std::string name(kTraceFormatNames[static_cast<std::size_t>(only)]);
     if (trace[key] && format != only) trace[key].refuse("applies only to the format " + name);
@@ -164,19 +200,6 @@ TraceOptions read_options(const Setting& trace) {
   return options;
 }
 
-TraceFile read_trace_file(const TableFile& file, const TraceOptions& options) {
-  for (std::string_view rest = without_byte_order_mark(file.text); !rest.empty();) {
-    const std::string_view line = take_line(rest);
-    if (line.starts_with('#') || line.find("icmp_seq=") == line.npos) continue;
-    throw BadInput(file.name +
-                   ": is a log of ping; cut out the numbers of its prompt replies with " +
-                   R"(grep -oP 'seq=\K\d+(?=.* (ttl|hlim)=\d+\b(?!\D*\d{3}))')");
-  }
-  return read_trace_table(file, options);
-}
-
-}  // namespace
-
 std::string column_name(const Setting& column) {
   return column.is_number() ? by_number(column.word()) : column.word();
 }
@@ -185,10 +208,11 @@ TraceRequest read_trace_request(const Setting& trace, const Path& directory) {
   trace.allow_only({"file", "format", "interval_ms", "column", "where", "sent", "first",
                     "wrap_bits", "replies", "totals", "joined", "skips", "empty", "restarts",
                     "short_outages", "even_rows", "slowest_rate", "surplus", "late_polls"});
-  TraceRequest request{.directory = directory, .options = read_options(trace)};
+  const auto format = static_cast<TraceFormat>(trace["format"].choice(kTraceFormatNames));
+  TraceRequest request{.directory = directory, .options = read_options(trace, format)};
   for (const Setting& file : trace["file"].list(kMaxTraceFiles))
     request.files.push_back(file.text());
-  request.joined = trace["joined"] && trace["joined"].flag();
+  if (trace["joined"]) request.joined = trace["joined"].flag();
   const Setting interval = trace["interval_ms"];
   if (!interval)
     interval.refuse("is missing; give the time between the trace's packets, or its rows of counts");
@@ -206,7 +230,8 @@ TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
     if (paths.size() > kMaxTraceFiles)
       throw BadInput("the traces pass the limit of " + counted(kMaxTraceFiles, "file"));
   }
-  if (request.joined) check_order_of_pieces(paths);
+  const bool is_joined = request.joined == true;
+  if (is_joined) check_order_of_pieces(paths);
 
   std::vector<TraceFile> files;
   std::vector<std::string> sources;
@@ -216,17 +241,18 @@ TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
   TraceOptions options = request.options;
   options.interval_ms = request.interval_ms;
   for (const std::string& path : paths) {
-    options.may_keep_no_row = request.joined && (&path != &paths.back() ||
-                                                 std::ranges::any_of(files, &TraceFile::has_rows));
+    options.may_keep_no_row =
+        is_joined && (&path != &paths.back() || std::ranges::any_of(files, &TraceFile::has_rows));
     const TraceFile& file = files.emplace_back(
         read_trace_file({inputs.read(path, kMaxTableFileBytes), path, notes}, options));
-    if (request.joined) options.after = file.join;
+    if (is_joined) options.after = file.join;
     sources.push_back(path + ", " + file.column);
     rate = std::max(rate, packets_per_interval(file));
     intervals += file.intervals;
     if (file.intervals == 0) unrated += static_cast<double>(file.lost.size());
     check_length(std::floor(rate * intervals) + unrated);
   }
+  if (!request.joined) refuse_pieces_of_a_walk(files, request.interval_ms);
   if (rate == 0) rate = 1;
   move_presumed_losses(files);
 
@@ -247,7 +273,7 @@ TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
       join_losses(walk, join, std::llround(rate));
     source += (source.empty() ? "" : "; ") + sources[i];
     counts = {counts.sent + files[i].counts.sent, counts.lost + files[i].counts.lost};
-    if (request.joined && i + 1 < files.size()) continue;
+    if (is_joined && i + 1 < files.size()) continue;
     refuse_numbers_without_a_gap(source, counts, options);
     if (counts.sent != std::ssize(walk) || counts.lost != std::ranges::count(walk, 1)) {
       notes.push_back(fmt::format(

@@ -25,12 +25,15 @@ struct TraceRequest {
   TraceOptions options;
   // Between two packets, or two rows of counts.
   double interval_ms = 0;
-  // The files are pieces of one walk, and make one spot.
-  bool joined = false;
+  // The files are pieces of one walk, and make one spot. Unsaid, they must not look so.
+  std::optional<bool> joined;
 };
 
 // As a Table takes it. Text is a heading wherever one fits, and a number is a position.
 std::string column_name(const Setting& column);
+
+// The keys that say how one file is read. A table of seats has some of them.
+TraceOptions read_options(const Setting& trace, TraceFormat format);
 
 // Reads a `trace` table, which `fit` makes of its options too. Throws BadSetting.
 TraceRequest read_trace_request(const Setting& trace, const Path& directory);

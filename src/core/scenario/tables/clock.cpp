@@ -32,16 +32,10 @@ std::size_t columns_of_time(const Table& table, std::size_t column) {
   return std::max<std::size_t>(parts, 1);
 }
 
-std::string key_of(const Table& table, std::size_t column) {
-  const std::string name = table.name_of(column);
-  return name.starts_with('#') ? in_quotes(name) : name;
-}
-
 std::string if_sound(const Table& table, std::size_t column, TraceFormat format) {
-  if (format == TraceFormat::kSegments) return std::string(kIfSegments);
-  return fmt::format(
-      R"(If the rows are right as they stand, add where = {{ {} = "!none" }} (--where))",
-      key_of(table, column));
+  if (format == TraceFormat::kSegments) return kIfSegments;
+  return "If the rows are right as they stand, as where the clock was set, add " +
+         vouching_for(table, column);
 }
 
 // Reads one column as a clock, step by step. If the rows `are_whole`, none is missing: the column
@@ -65,9 +59,12 @@ class ClockColumn {
     if (!find_unit()) return std::nullopt;
     gives_lengths_ = clock_.is_time && (is_time_ || !may_be_total());
     if (are_whole_ && !gives_lengths_) return std::nullopt;
+    clock_.stretch = {times_.values[earlier_.size()], times_.values.back(), interval_};
     for (double& value : times_.values) value /= interval_;
     make_ticks();
     clock_.pause = std::max(usual_pause(ticks_), 1.0);
+    if (gives_lengths_ && !are_whole_ && has_packets_) find_late_rows();
+    if (ticks_.size() < 2) return std::nullopt;
     if (are_whole_ || (is_numbered() && !(clock_.counts && !clock_.is_time))) {
       settle_silences(are_whole_ && options_.sent ? 0 : turn);
     } else {
@@ -120,7 +117,10 @@ class ClockColumn {
              row_at(*bad));
     }
     if (times_.values.empty()) return false;
-    if (sum_up_gaps() || earlier_.empty() || !starts_again()) return true;
+    if (sum_up_gaps() || earlier_.empty()) return true;
+    // A joined piece may start again, from about 0.
+    const double first = times_.values[earlier_.size()], last = times_.values[earlier_.size() - 1];
+    if (!(first < last && 10 * first <= last)) return true;
     earlier_ = {};
     return read_values();
   }
@@ -128,23 +128,17 @@ class ClockColumn {
   // Makes a clock of the times since the row before. False for any other column.
   bool sum_up_gaps() {
     constexpr auto kGapHeading = R"(delta|\b(diff|gap|dt|iat|interval)\b|inter ?arrival|since)";
-    if (is_numbered() || options_.format == TraceFormat::kSegments || !heading_has(kGapHeading))
-      return false;
+    if (is_numbered() || has_segments_ || !heading_has(kGapHeading)) return false;
     std::vector<double> gaps = times_.values;
     std::erase_if(gaps, [](double gap) { return std::isnan(gap); });
+    const double usual = median(gaps);
     const auto are_intervals = [&](double unit_ms) {
-      return 2 * std::ranges::count_if(gaps,
-                                       [&](double gap) {
-                                         const double share = gap * unit_ms / options_.interval_ms;
-                                         return share > 1 / kFarOff && share < kFarOff;
-                                       }) >
-             std::ssize(gaps);
+      return std::abs(std::log(usual * unit_ms / options_.interval_ms)) < std::log(kFarOff);
     };
     if (table_.rises(column_) ||
         std::ranges::none_of(std::array{1e3, 1.0, 1e-3, 1e-6}, are_intervals))
       return false;
     // A gap may or may not span the lost rows before it, but each of those lasts a usual one.
-    const double usual = median(gaps);
     double sum = 0, owed = 0;
     for (std::size_t at = 0; at < times_.values.size(); ++at) {
       double& value = times_.values[at];
@@ -155,12 +149,6 @@ class ClockColumn {
       }
     }
     return true;
-  }
-
-  // From about 0, in a joined piece.
-  bool starts_again() const {
-    const double first = times_.values[earlier_.size()], last = times_.values[earlier_.size() - 1];
-    return first < last && 10 * first <= last;
   }
 
   // False for a column that neither rises nor falls, such as a round trip's time.
@@ -250,13 +238,6 @@ class ClockColumn {
     if (!has_other_receivers_) add_places(added);
   }
 
-  // By its cells or its heading.
-  std::vector<double> stated_units() const {
-    if (!times_.units_ms.empty()) return times_.units_ms;
-    if (const std::optional<double> unit_ms = stated_unit_ms(table_, column_)) return {*unit_ms};
-    return {};
-  }
-
   // That settles no unit: a clock that counts from a boot has any size.
   bool may_count_from_1970(double unit_ms) const {
     constexpr double kYear2001Ms = 1e12, kYear2096Ms = 4e12;
@@ -269,9 +250,8 @@ class ClockColumn {
   bool looks_like_a_time(double step) const {
     if (clock_.counts || heading_has(kTotalHeading) || heading_has(kShareHeading)) return false;
     return may_count_from_1970(1) || may_count_from_1970(1e-3) || may_count_from_1970(1e-6) ||
-           (options_.format == TraceFormat::kSegments &&
-            (std::abs(step - std::round(step)) > step / 100 ||
-             heading_has(R"(^(start|begin|end)\W*$)")));
+           (has_segments_ && (std::abs(step - std::round(step)) > step / 100 ||
+                              heading_has(R"(^(start|begin|end)\W*$)")));
   }
 
   // A count since 1970 fits an interval that is a thousand times too short, as a count of the next
@@ -281,11 +261,7 @@ class ClockColumn {
     refuse(fmt::format(
         "steps by about {} ms if it counts from 1970, but `{}` is {}. Correct that, or put the "
         "column's unit in its heading, as in `time_us`",
-        to_text(1000 * options_.interval_ms), interval_key(), to_text(options_.interval_ms)));
-  }
-
-  const char* interval_key() const {
-    return options_.format == TraceFormat::kSegments ? "segment_ms" : "interval_ms";
+        to_text(1000 * options_.interval_ms), interval_key_, to_text(options_.interval_ms)));
   }
 
   // Sets `interval_`. False if the column is no clock.
@@ -294,12 +270,13 @@ class ClockColumn {
     const double even = even_step(ticks_), usual = usual_step(ticks_, span / 8);
     const std::array steps{even, usual, usual_step(ticks_, 128), usual_step(ticks_, span)};
     std::size_t ones = 0;
-    for (std::size_t at = 1; at < ticks_.size(); ++at)
-      ones += ticks_[at].time - ticks_[at - 1].time == 1;
+    for (std::size_t at = 1; at < ticks_.size(); ++at) ones += gap_before(ticks_, at) == 1;
     clock_.counts = 4 * ones >= 3 * (ticks_.size() - 1) || (is_named_ && even == 1);
     if (!(usual > 0)) return false;
 
-    std::vector<double> units = stated_units();
+    std::vector<double> units = times_.units_ms;
+    if (const auto stated = stated_unit_ms(table_, column_); stated && units.empty())
+      units = {*stated};
     const bool has_unit = !units.empty();
     if (even > 0 && (has_unit || looks_like_a_time(even))) is_time_ = is_named_ = true;
     if (!has_unit) units = {1000, 1, 1e-3, 1e-6, 86'400'000};
@@ -332,15 +309,12 @@ class ClockColumn {
         refuse(fmt::format(
             "steps by {:.4g}, which is not the {} ms of `{}` in s, ms, µs or ns. Correct that, or "
             "if it has a unit of its own, put `ticks` in its heading",
-            own, to_text(options_.interval_ms), interval_key()));
+            own, to_text(options_.interval_ms), interval_key_));
       }
       if (unit_ms > 0 && !is_vouched_for(table_, column_, options_)) {
-        refuse(
-            options_.format == TraceFormat::kSegments
-                ? fmt::format("steps by {:.4g} ms, but `segment_ms` is {}. Give one row a segment",
-                              own * unit_ms, to_text(options_.interval_ms))
-                : fmt::format("steps by {:.4g} ms, but `interval_ms` is {}. Correct that",
-                              own * unit_ms, to_text(options_.interval_ms)));
+        refuse(fmt::format("steps by {:.4g} ms, but `{}` is {}. Correct that{}", own * unit_ms,
+                           interval_key_, to_text(options_.interval_ms),
+                           has_segments_ ? ", or give one row a segment" : ""));
       }
     }
     interval_ = even > usual / 8 ? even : usual;
@@ -352,7 +326,7 @@ class ClockColumn {
   bool keeps_step(double step) const {
     std::size_t exact = 0;
     for (std::size_t at = 1; at < ticks_.size(); ++at) {
-      const double gap = ticks_[at].time - ticks_[at - 1].time;
+      const double gap = gap_before(ticks_, at);
       if (ticks_[at].rows > 1 || (gap > 0 && gap < step / kFarOff)) return false;
       exact += std::abs(gap - step) < step / 20;
     }
@@ -375,7 +349,7 @@ class ClockColumn {
     if (heading_has(kTotalHeading)) return true;
     std::ptrdiff_t runs_on = 0;
     for (std::size_t at = 1; at < ticks_.size(); ++at) {
-      const double gap = ticks_[at].time - ticks_[at - 1].time;
+      const double gap = gap_before(ticks_, at);
       if (gap != std::floor(gap)) return false;
       if (ticks_[at].place > ticks_[at - 1].last_place + 1)
         runs_on += gap > kFarOff * interval_ ? 1 : -1;
@@ -391,17 +365,12 @@ class ClockColumn {
         2 * std::ranges::count(ticks_, size, &Tick::rows) <= std::ssize(ticks_))
       return false;
     const auto takes_turns = [&](std::size_t other) {
-      std::size_t turns = 0;
-      for (std::size_t row = size; row < rows_.size(); ++row) {
-        const std::string_view text = table_.cell(row, other);
-        turns += text == table_.cell(row - size, other) && text != table_.cell(row - 1, other);
-      }
-      return 2 * turns > rows_.size() &&
+      return table_.turns(other, size) > 0.5 &&
              !mentions(table_.headings[other],
                        "frame|^sf$|slot|symbol|packet|pkt|index|idx|part|mark|size|len|sec");
     };
     if (size <= kMostReceivers && (is_named_ || std::ranges::any_of(table_.unread, takes_turns))) {
-      refuse(options_.format == TraceFormat::kSegments
+      refuse(has_segments_
                  ? "has several rows for each value. Give one row a segment, and a column to each "
                    "layer"
                  : "stands still. If several receivers take turns, pick one with `where`. If rows "
@@ -409,6 +378,63 @@ class ClockColumn {
              row_at(std::ranges::find(ticks_, size, &Tick::rows)->row + 1));
     }
     return true;
+  }
+
+  // A packet was sent before those with higher numbers arrived. If its time is far after theirs, it
+  // is late or the clock was set back. It is late if it is listed after them, or if their times
+  // follow on from those before it.
+  void find_late_rows() {
+    const double most = kLongestPauseMs / options_.interval_ms + clock_.pause;
+    const std::span times = std::span(times_.values).subspan(earlier_.size());
+    std::vector<std::size_t> order;
+    for (std::size_t row = 0; row < rows_.size(); ++row) {
+      if (!rows_[row].is_lost && !std::isnan(times[row])) order.push_back(row);
+    }
+    const auto place = [&](std::size_t row) { return rows_[row].place; };
+    std::ranges::stable_sort(order, {}, place);
+    const auto is_copy = [&](auto one, auto next) {
+      return !options_.replies.value_or(false) && place(one) == place(next);
+    };
+    order.erase(std::unique(order.begin(), order.end(), is_copy), order.end());
+    // The earliest row at a higher place. It takes two, since one may be a stray.
+    std::vector next(order.size(), std::pair<double, std::size_t>(INFINITY, -1));
+    for (std::size_t at = order.size(); at-- > 2;) {
+      const auto [one, other] = std::minmax(order[at - 1], order[at]);
+      next[at - 2] = std::min(next[at - 1], {std::max(times[one], times[other]), other});
+    }
+    double before = INFINITY;
+    for (std::size_t at = 0; at < order.size(); ++at) {
+      const auto [sent_by, overtaker] = next[at];
+      if (times[order[at]] > sent_by + most &&
+          (overtaker < order[at] || before < sent_by + most / 2)) {
+        clock_.late.push_back(order[at]);
+        times[order[at]] = NAN;
+      } else {
+        before = times[order[at]];
+      }
+    }
+    make_ticks();
+  }
+
+  // A sender's burst samples the channel once. A short fade that meets it takes its packets, which
+  // the replay would spread over the pause.
+  void refuse_bursts() const {
+    constexpr double kShortestMs = 50;
+    const double pause = clock_.pause, pause_ms = pause * options_.interval_ms;
+    double lost = 0, in_bursts = 0, finest = pause;
+    for (std::size_t at = 1; at < ticks_.size(); ++at) {
+      const double shown = places_before(ticks_, at) - 1, gap = gap_before(ticks_, at);
+      lost += shown;
+      if (shown > std::max(pause / 3, 2.0) && gap < 3.5 * pause) in_bursts += shown;
+      finest = std::min(finest, std::abs(gap));
+    }
+    const bool is_coarse = 4 * finest > pause && std::fmod(pause_ms + 1, kShortestMs) < 2;
+    if (pause < 3 || pause_ms < kShortestMs || is_coarse || 4 * in_bursts < lost + 16 * pause)
+      return;
+    refuse(
+        fmt::format("shows bursts that are {:.0f} ms apart, so that shorter fades would be "
+                    "replayed as that long. Record a stream that is sent evenly",
+                    pause_ms));
   }
 
   void skip(std::size_t row, double count, SkippedRows::SkipCause cause = kUnknown) {
@@ -423,65 +449,65 @@ class ClockColumn {
     for (const SkippedRows& rows : clock_.skipped) added[rows.row] += rows.count;
     add_places(added);
     if (!gives_lengths_ || ticks_.size() < 2) return;
-    if (steady_step && !makes_up_for_a_slow_spell(ticks_, options_.interval_ms)) {
+    const Waits waits = find_waits(ticks_, options_.interval_ms);
+    for (std::size_t at = 1; steady_step && has_packets_ && at < ticks_.size(); ++at) {
+      const double silence = gap_before(ticks_, at) - places_before(ticks_, at) - waits.blur;
+      if (silence * options_.interval_ms > kLongestPauseMs &&
+          !is_vouched_for(table_, column_, options_))
+        refuse("shows packets that were held too long. Flag them as lost", row_at(ticks_[at].row));
+    }
+    if (steady_step && !waits.has_slow_spell) {
       if (std::abs(*steady_step - 1) > kSameRate) clock_.steps = {{0, *steady_step}};
       return;
     }
-    const std::vector<RateChange> changes = find_rate_changes(ticks_, options_.interval_ms);
+    const std::vector<RateChange> changes = find_rate_changes(ticks_, waits);
     for (const auto& [tick, step] : changes)
       clock_.steps.emplace_back(row_at(ticks_[tick].row), step);
+    // Packets that were lost after the last row keep the last pace, if that was slow.
+    constexpr std::size_t kLasting = 128;
+    const bool has_tail = is_numbered() && clock_.places.back() > ticks_.back().last_place + 1;
+    const double pace = usual_step(Ticks(ticks_).last(std::min(ticks_.size(), kLasting)), kLasting);
     if (changes.size() > 1)
-      clock_.steps.emplace_back(row_at(ticks_.back().row), step_of_tail(changes));
-  }
-
-  // Packets that were lost after the last row keep the last lasting pace, if that was slow.
-  double step_of_tail(const std::vector<RateChange>& changes) const {
-    constexpr double kLasting = 128;  // Places.
-    if (!is_numbered() || clock_.places.back() <= ticks_.back().last_place + 1) return 1;
-    double end = ticks_.back().place;
-    for (std::size_t at = changes.size(); at-- > 0;) {
-      const double begin = ticks_[changes[at].tick].place;
-      if (end - begin >= kLasting) return std::max(changes[at].step, 1.0);
-      end = begin;
-    }
-    return 1;
+      clock_.steps.emplace_back(row_at(ticks_.back().row),
+                                has_tail && pace > 1 + kSameRate ? pace : 1);
   }
 
   // Sequence numbers say what was lost, however unevenly it was sent. But they hide whole turns,
   // and a sender may have stopped while its own link was down. A silence that follows a loss is
   // part of that outage. Among whole rows any other is cut out, lest it thin out the losses.
   void settle_silences(double turn) {
-    constexpr double kLongestPauseMs = 500, kSlowest = 4;
-    double set_back = 0;  // A clock that was set back lost no time.
-    for (std::size_t at = 1, tick = 1; at < times_.values.size(); ++at) {
-      if (tick < ticks_.size() && ticks_[tick].row == at) {
-        const double gap = ticks_[tick].time - ticks_[tick - 1].time;
-        if (gap < -kHiccup * clock_.pause) set_back += 1 - gap;
-        ++tick;
-      }
-      times_.values[at] += set_back;
-    }
-    make_ticks();
+    constexpr double kSlowest = 4, kLongestSlowOutageMs = 30'000;
     const double blur = std::max(clock_.pause, kHiccup);
     const bool may_pause = clock_.is_time && !(options_.skips && clock_.pause < kFarOff);
     const double longest = std::max(
         {kHiccup + 1, 3.5 * clock_.pause, may_pause ? kLongestPauseMs / options_.interval_ms : 0});
+    if (gives_lengths_ && !are_whole_) refuse_bursts();
+    // A loss explains a silence only if few others are as long. Otherwise it is there by chance.
+    std::vector<double> gaps(kHiccup);
+    for (std::size_t at = 1; at < ticks_.size(); ++at)
+      gaps.push_back(places_before(ticks_, at) - 1);
+    std::ranges::sort(gaps, std::greater());
+    const double common = is_numbered() ? std::min(gaps[kHiccup], longest) : 0;
     std::vector<double> cut(times_.values.size());
     for (std::size_t at = 1; at < ticks_.size(); ++at) {
-      if (ticks_[at].row < earlier_.size()) continue;
       const std::size_t row = row_at(ticks_[at].row);
-      const double shown = ticks_[at].place - ticks_[at - 1].last_place - 1;
-      const double gap = ticks_[at].time - ticks_[at - 1].time, hidden = gap - shown - 1;
+      const double shown = places_before(ticks_, at) - 1;
+      const double gap = gap_before(ticks_, at), hidden = gap - shown - 1;
       const double turns = 2 * blur <= turn ? std::round(hidden / turn) * turn : 0;
       // A clock that froze leaps by the packets that came meanwhile.
       const double frozen =
           std::max(ticks_[at - 1].last_place - ticks_[at - 1].place - clock_.pause, 0.0);
-      if (turns > 0 && std::abs(hidden - turns) <= std::min(2 * blur + gap / 50, turn / 3)) {
+      if (gap < -kHiccup * clock_.pause) {
+        cut[ticks_[at].row] = hidden;  // A clock that was set back lost no time.
+      } else if (ticks_[at].row < earlier_.size()) {
+        continue;
+      } else if (turns > 0 && std::abs(hidden - turns) <= std::min(2 * blur + gap / 50, turn / 3)) {
         skip(row, turns, kTurns);
       } else if (gap - frozen - kSlowest * shown > longest) {
         const double rest = std::round(gap - shown - clock_.pause);
-        if ((shown > 0 || (row > 0 && rows_[row - 1].is_lost && !is_numbered())) &&
-            rest < kMaxTracePackets) {
+        if (is_numbered()
+                ? shown > common && rest * options_.interval_ms < kLongestSlowOutageMs
+                : (shown > 0 || (row > 0 && rows_[row - 1].is_lost)) && rest < kMaxTracePackets) {
           // A row of counts takes any length by itself.
           if (options_.format != TraceFormat::kCounts) skip(row, rest, kSlowOutage);
         } else if (are_whole_) {
@@ -552,6 +578,9 @@ class ClockColumn {
   const std::span<const PlacedRow> rows_;
   const TraceOptions& options_;
   const bool are_whole_;
+  const bool has_packets_ = options_.format < TraceFormat::kCounts;  // One in each row.
+  const bool has_segments_ = options_.format == TraceFormat::kSegments;
+  const char* interval_key_ = has_segments_ ? "segment_ms" : "interval_ms";
   const std::size_t width_ = columns_of_time(table_, column_);
   bool is_time_ = is_named_as_time(table_, column_);
   bool is_named_ = is_time_ || options_.skips || heading_has("seq");
@@ -570,10 +599,9 @@ std::optional<RowClock> best_clock(const Table& table, std::span<const PlacedRow
   const auto weight = [](const RowClock& clock) {
     const bool lacks_rows = std::ranges::count(clock.skipped, kSlowOutage, &SkippedRows::cause) <
                             std::ssize(clock.skipped);
-    return std::tuple(lacks_rows, clock.is_time, -clock.pause);
+    return std::tuple(lacks_rows, clock.late.size(), clock.is_time, -clock.pause);
   };
   std::optional<RowClock> best;
-  table.check_limit(table.unread.size(), kMaxTableColumns, "column");
   std::vector<std::size_t> columns = table.unread;
   for (const auto& [name, value] : options.where) {
     const std::optional<std::size_t> column = table.find(name);
@@ -657,17 +685,17 @@ std::optional<RowClock> read_clock(const Table& table, std::span<const PlacedRow
   return clock;
 }
 
-std::vector<Join::Reading> last_readings(const Table& table, const RowClock& clock) {
+void hand_on(const Table& table, const RowClock& clock, TraceFile& trace) {
   constexpr double kEnough = 1024;
   const std::size_t width = columns_of_time(table, clock.column), rows = table.rows.size();
-  std::vector<Join::Reading> readings;
+  trace.join.clock = clock.column;
+  trace.times = clock.stretch;
   for (std::size_t row = rows - std::min<double>(rows, kEnough + kHiccup * clock.pause); row < rows;
        ++row) {
     const std::string_view cell = table.cell(row, clock.column + 1 - width, width);
     if (time_in(cell) > 0)
-      readings.push_back({std::string(cell), clock.places[row] - clock.places.back()});
+      trace.join.readings.push_back({std::string(cell), clock.places[row] - clock.places.back()});
   }
-  return readings;
 }
 
 std::string describe_skip(const Table& table, const RowClock& clock, const SkippedRows& skip) {
@@ -690,7 +718,7 @@ void refuse_skip(const Table& table, const RowClock& clock, const SkippedRows& s
           ? fmt::format(". If rows were sent more slowly, give interval_ms = {:.5g}", slower_ms)
           : "";
   table.refuse(fmt::format("{0}. If those were lost, add skips = {1} (--skips {1}){2}. {3}",
-                           describe_skip(table, clock, skip), key_of(table, clock.column), if_slow,
+                           describe_skip(table, clock, skip), table.key_of(clock.column), if_slow,
                            if_sound(table, clock.column, TraceFormat::kCounts)),
                std::min(skip.row, table.rows.size() - 1));
 }

@@ -7,6 +7,9 @@
 
 namespace layercast::inline scenario {
 
+// Jitter, bursts and buffers delay a packet by less. Nothing live can wait for one that is later.
+inline constexpr double kLongestPauseMs = 500;
+
 // What the columns that were read say of one row.
 struct PlacedRow {
   double place = 0;  // The packets or rows before it. Below 0 for a stray, which takes no part.
@@ -30,6 +33,8 @@ struct RowClock {
   bool counts = false;   // By ones.
   double pause = 1;      // The rows that it cannot tell apart.
   std::vector<SkippedRows> skipped;
+  std::vector<std::size_t> late;  // The rows that came too late to be of use.
+  Stretch stretch;
   // From each of these rows on, a place lasts so many intervals. It lasts one before and after.
   std::vector<std::pair<std::size_t, double>> steps;
   std::vector<double> places;  // Of each row and then the end, with all rows that take time.
@@ -50,8 +55,8 @@ bool has_own_unit(const Table& table, std::size_t column);
 std::optional<RowClock> read_clock(const Table& table, std::span<const PlacedRow> rows, double end,
                                    const TraceOptions& options, double turn = 0);
 
-// The end of its column, which a joined piece reads as its own beginning.
-std::vector<Join::Reading> last_readings(const Table& table, const RowClock& clock);
+// Tells the trace the end of its column, which a joined piece reads as its own beginning.
+void hand_on(const Table& table, const RowClock& clock, TraceFile& trace);
 
 // Says where and how much it skips.
 std::string describe_skip(const Table& table, const RowClock& clock, const SkippedRows& skip);

@@ -4,11 +4,10 @@
 #include <cmath>
 
 #include "core/scenario/tables/clock.h"
-#include "core/scenario/tables/cut_off.h"
 #include "core/scenario/tables/intervals.h"
 #include "core/scenario/tables/left_out.h"
 #include "core/scenario/tables/marks.h"
-#include "core/scenario/tables/sums.h"
+#include "core/scenario/tables/summaries.h"
 #include "core/scenario/tables/table.h"
 #include "core/scenario/tables/written_times.h"
 
@@ -50,10 +49,7 @@ static auto names_of_counts(const Table& table, const TraceOptions& options) {
 static bool wanders(const Table& table, std::size_t column) {
   constexpr double kFewPackets = 8;
   double up = 0, down = 0;
-  for (std::size_t row = 1; row < table.rows.size(); ++row) {
-    const double step = value_of(table.cell(row, column)) - value_of(table.cell(row - 1, column));
-    (step > 0 ? up : down) += std::abs(step);
-  }
+  for (const double step : table.steps(column)) (step > 0 ? up : down) += std::abs(step);
   return up > kFewPackets && down > 0.8 * up;
 }
 
@@ -61,11 +57,20 @@ using CountColumns = std::map<std::string, std::size_t>;
 
 static void refuse_doubtful_totals(const Table& table, const CountColumns& columns,
                                    const TraceOptions& options) {
-  const std::optional<bool> totals = options.totals;
   // Late packets take a total of losses down again.
-  const bool losses_may_fall = totals == true && options.surplus;
+  const bool losses_may_fall = options.totals == true && options.surplus;
   for (const auto& [count, column] : columns) {
-    if (totals == false || !table.rises(column)) continue;
+    // Totals with the newest first never rise, and mostly fall. No rate does that for long.
+    constexpr std::ptrdiff_t kFewFalls = 8;
+    std::vector<double> steps = table.steps(column);
+    std::erase(steps, 0);
+    if (count != "lost" && std::ssize(steps) >= kFewFalls &&
+        2 * steps.size() >= table.rows.size() && std::ranges::max(steps) < 0) {
+      table.refuse(table.describe(column) +
+                   " looks like running totals with the newest first; put the oldest first, or add "
+                   "totals = false (--totals=false) if they are none");
+    }
+    if (!table.rises(column)) continue;
     for (const auto& [other_count, other] : columns) {
       if (table.rises(other) || !wanders(table, other)) continue;
       if (other_count == "lost" && losses_may_fall) continue;
@@ -77,7 +82,7 @@ static void refuse_doubtful_totals(const Table& table, const CountColumns& colum
               ? R"(. If late packets lower it, add totals = true and surplus = "late" (--totals --surplus late))"
               : ""));
     }
-    if (!totals)
+    if (!options.totals)
       table.refuse(table.describe(column) +
                    " looks like running totals; add totals = true or false (--totals)");
   }
@@ -97,30 +102,6 @@ static std::vector<RowCounts> counts_in(const Table& table, const CountColumns& 
     intervals.push_back({sent, lost});
   }
   return intervals;
-}
-
-// Those of packets sent or received. Losses may fall to nothing at any time.
-static std::vector<std::size_t> steady_counts(const CountColumns& columns) {
-  std::vector<std::size_t> steady;
-  for (const auto& [count, column] : columns) {
-    if (count != "lost") steady.push_back(column);
-  }
-  return steady;
-}
-
-// Totals with the newest first never rise, and mostly fall. No rate does that for long.
-static void refuse_reversed_totals(const Table& table, std::size_t column) {
-  constexpr std::size_t kFewFalls = 8;
-  std::size_t falls = 0;
-  for (std::size_t row = 1; row < table.rows.size(); ++row) {
-    const double step = value_of(table.cell(row, column)) - value_of(table.cell(row - 1, column));
-    if (step > 0) return;
-    falls += step < 0;
-  }
-  if (falls < kFewFalls || 2 * falls < table.rows.size()) return;
-  table.refuse(table.describe(column) +
-               " looks like running totals with the newest first; put the oldest first, or add "
-               "totals = false (--totals=false) if they are none");
 }
 
 static RowFate fate_of(const Table& table, const Table::Row& row, const CountColumns& columns) {
@@ -156,27 +137,21 @@ static void take_out_empty_counts(Table& table, const CountColumns& columns,
   table.empty_at_end += empty;
 }
 
-// Whether the totals count on from those of the walk's previous file.
-static bool runs_on(const Table& table, const RowCounts& first, const TraceOptions& options) {
-  constexpr double kMostRows = 3;
-  const Join& after = options.after;
-  if (!after.totals || options.restarts == true || first.sent < after.totals->sent) return false;
-  const std::int64_t arrived = first.sent - after.totals->sent - (first.lost - after.totals->lost);
-  if (!options.restarts && (arrived < 0 || arrived > kMostRows * after.packets_a_row)) {
-    table.refuse(
-        "is far from the previous file's totals. Say whether they are another count, with "
-        "restarts = true or false (--restarts)",
-        0);
-  }
-  return true;
-}
-
 // Leaves each row its own packets and losses. A loss may be negative.
 static void take_differences(Table& table, std::vector<RowCounts>& rows,
                              const TraceOptions& options) {
+  constexpr double kMostRows = 3;
+  const Join& after = options.after;
   RowCounts base;
-  if (runs_on(table, rows.front(), options)) {
-    base = *options.after.totals;
+  if (after.totals && options.restarts != true && rows.front().sent >= after.totals->sent) {
+    base = *after.totals;  // They count on from the walk's previous file.
+    const std::int64_t arrived = rows.front().sent - base.sent - (rows.front().lost - base.lost);
+    if (!options.restarts && (arrived < 0 || arrived > kMostRows * after.packets_a_row)) {
+      table.refuse(
+          "is far from the previous file's totals. Say whether they are another count, with "
+          "restarts = true or false (--restarts)",
+          0);
+    }
   } else if (rows.size() > 1 && rows.front().sent > 0 &&
              rows.front().sent >= 3 * rows.back().sent / std::ssize(rows)) {
     // They began long before the file, so its first row is no interval.
@@ -196,7 +171,6 @@ static std::vector<std::size_t> catch_up_rows(const Table& table,
                                               const std::vector<RowCounts>& intervals) {
   const double usual = usual_packets(intervals);
   std::vector<std::size_t> times;
-  table.check_limit(table.unread.size(), kMaxTableColumns, "column");
   std::ranges::copy_if(table.unread, std::back_inserter(times),
                        [&](std::size_t column) { return is_named_as_time(table, column); });
   std::vector<std::size_t> found;
@@ -264,12 +238,11 @@ static void leave_out_sums(Table& table, std::vector<RowCounts>& intervals, bool
     if (isalpha(*table.cell(row, 0).data()) && isdigit(*table.cell((row + 3) % rows, 0).data()))
       table.refuse("has a label and no time; if it is a summary, remove it or use `where`", row);
   }
+  for (const std::size_t row : sums)
+    table.note(fmt::format("leaving out line {}, a sum of the others", table.rows[row].line));
   std::size_t kept = 0;
   for (std::size_t row = 0; row < intervals.size(); ++row) {
-    if (std::ranges::binary_search(sums, row)) {
-      table.note(fmt::format("leaving out line {}, a sum of the others", table.rows[row].line));
-      continue;
-    }
+    if (std::ranges::binary_search(sums, row)) continue;
     intervals[kept] = intervals[row];
     table.rows[kept++] = table.rows[row];
   }
@@ -286,35 +259,31 @@ static void refuse_minus_one(const Table& table, const std::vector<RowCounts>& r
   for (std::size_t row = 0; row < rows.size(); lost += rows[row++].lost) {
     if (rows[row].lost != -1 || rows[row].sent == 0) continue;
     if (lost > 0 && (row + 1 == rows.size() || rows[row + 1].lost != -1)) continue;
-    table.refuse(
-        fmt::format("{} is -1, which may stand for no report. Write the row's packets as lost, or "
-                    R"(if one came late or twice, add where = {{ {} = "!none" }} (--where))",
-                    table.describe(column), column + 1),
-        row);
+    table.refuse(table.describe(column) +
+                     " is -1, which may stand for no report. Write the row's packets as lost, or "
+                     "if one came late or twice, add " +
+                     vouching_for(table, column),
+                 row);
   }
 }
 
 // A negative loss is a late packet, which mends an earlier loss, or a duplicate, which mends none.
 static void settle_surplus(const Table& table, std::vector<RowCounts>& intervals,
                            std::optional<Surplus> surplus, double interval_ms) {
-  constexpr std::size_t kMostRowsLate = 2;
+  constexpr std::int64_t kMostRowsLate = 2;
   // It may be more rows late, within both of these.
   constexpr std::int64_t kMostPacketsLate = 1000;
   constexpr double kMostMsLate = 5000;
   const double usual = usual_packets(intervals);  // A silent row may still get late packets.
   std::int64_t duplicates = 0;
-  struct Loss {
-    std::size_t row;
-    std::int64_t packets, sent_by_then;
-  };
-  std::vector<Loss> unmended;
-  std::int64_t sent = 0;
+  std::vector<RowCounts> unmended;  // Of each row so far.
+  bool has_lost = false;
   for (std::size_t row = 0; row < intervals.size(); ++row) {
     std::int64_t& lost = intervals[row].lost;
     if (intervals[row].sent < 0)
       table.refuse("the count restarts; split the file here and give `joined`", row);
     table.check_limit(std::max(intervals[row].sent, -lost), kMaxTracePackets, "packet");
-    if (lost < 0 && !unmended.empty() && !surplus) {
+    if (lost < 0 && has_lost && !surplus) {
       table.refuse(
           fmt::format(
               R"(received {} more than were sent. If those make up for earlier losses, )"
@@ -323,29 +292,22 @@ static void settle_surplus(const Table& table, std::vector<RowCounts>& intervals
               counted(-lost, "packet")),
           row);
     }
-    while (lost < 0 && !unmended.empty()) {
-      Loss& loss = unmended.back();
-      const std::size_t rows_late = row - loss.row;
-      const bool is_recent = sent - loss.sent_by_then <= kMostPacketsLate &&
-                             static_cast<double>(rows_late) * interval_ms <= kMostMsLate;
-      if (rows_late > kMostRowsLate && !is_recent) break;
-      const std::int64_t packets = std::min(-lost, loss.packets);
+    for (std::int64_t back = 1, sent = 0; lost < 0 && back <= std::ssize(unmended); ++back) {
+      if (back > kMostRowsLate && (sent > kMostPacketsLate || back * interval_ms > kMostMsLate))
+        break;
+      const std::int64_t packets = std::min(-lost, unmended[row - back].lost);
       lost += packets;
-      loss.packets -= packets;
-      if (surplus == Surplus::kLate) {
-        intervals[loss.row].lost -= packets;
-      } else {
-        duplicates += packets;
-      }
-      if (loss.packets == 0) unmended.pop_back();
+      unmended[row - back].lost -= packets;
+      if (surplus == Surplus::kLate) intervals[row - back].lost -= packets;
+      if (surplus != Surplus::kLate) duplicates += packets;
+      sent += std::max<std::int64_t>(unmended[row - back].sent, 1);
     }
-    sent += intervals[row].sent;
-    if (lost > 0) unmended.push_back({row, lost, sent});
     if (lost > intervals[row].sent ||
         -2.0 * lost > std::max<double>(intervals[row].sent, usual) + 1)
       table.refuse("has more lost or received than were sent", row);
     duplicates -= std::min<std::int64_t>(lost, 0);
     lost = std::max<std::int64_t>(lost, 0);
+    has_lost |= unmended.emplace_back(intervals[row]).lost > 0;
   }
   if (duplicates > 0)
     table.note("leaving out " + counted(duplicates, "duplicate") +
@@ -355,20 +317,19 @@ static void settle_surplus(const Table& table, std::vector<RowCounts>& intervals
 TraceFile read_counts(Table& table, const TraceOptions& options) {
   CountColumns columns;
   std::vector<std::string> described;
+  std::vector<std::size_t> steady;  // Losses may fall to nothing at any time.
   for (const auto& [count, name] : names_of_counts(table, options)) {
     columns[count] = table.read_once(name);
     described.insert(described.begin(), table.describe(columns[count]));
+    if (count != "lost") steady.push_back(columns[count]);
   }
-  refuse_cut_number(table, steady_counts(columns));
+  table.check_last_line(steady);
   mark_outages(table, options, [&](const Table::Row& row) {
     const RowFate fate = options.totals == true ? RowFate::kArrived : fate_of(table, row, columns);
     return fate == RowFate::kUnsaid && options.empty == EmptyRow::kLost ? RowFate::kLost : fate;
   });
   take_out_empty_counts(table, columns, options);
-  refuse_doubtful_totals(table, columns, options);
-  for (const std::size_t column : steady_counts(columns)) {
-    if (options.totals != false) refuse_reversed_totals(table, column);
-  }
+  if (options.totals != false) refuse_doubtful_totals(table, columns, options);
   std::vector<RowCounts> intervals = counts_in(table, columns);
   const RowCounts last = intervals.back();
   if (options.totals == true) take_differences(table, intervals, options);
@@ -379,8 +340,11 @@ TraceFile read_counts(Table& table, const TraceOptions& options) {
   } else if (columns.contains("lost") && options.totals != true) {
     refuse_minus_one(table, intervals, columns["lost"]);
   }
-  table.check_limit(table.unread.size(), kMaxTableColumns, "column");
-  for (const std::size_t column : table.unread) refuse_marks(table, column, intervals);
+  std::vector<bool> arrived(intervals.size());
+  std::transform(intervals.begin(), intervals.end(), arrived.begin(),
+                 [](RowCounts row) { return row.sent > 0 && row.lost <= 0; });
+  for (const std::size_t column : table.unread)
+    refuse_marks(table, column, arrived, options.format);
   settle_surplus(table, intervals, surplus, options.interval_ms);
   TraceFile trace = replay_of(intervals, table, options);
   trace.column = fmt::to_string(fmt::join(described, ", "));

@@ -5,12 +5,10 @@
 #include <functional>
 
 #include "core/scenario/tables/clock.h"
-#include "core/scenario/tables/empty_rows.h"
 #include "core/scenario/tables/even_replay.h"
 #include "core/scenario/tables/late_counts.h"
 #include "core/scenario/tables/left_out.h"
 #include "core/scenario/tables/median.h"
-#include "core/scenario/tables/slow_pace.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -149,18 +147,18 @@ TraceFile replay_of(const std::vector<RowCounts>& intervals, const Table& table,
   if (silences.inside > 0) table.note(counted(silences.inside, "row") + kIsOutage);
   if (silences.at_end > 0) table.note("its last " + counted(silences.at_end, "row") + kIsOutage);
   trace.join.presumed_lost = silences.lost_at_end;
-  if (clock) {
-    trace.join.clock = clock->column;
-    trace.join.readings = last_readings(table, *clock);
-  }
+  if (clock) hand_on(table, *clock, trace);
 
-  if (!options.scatters_losses) time_losses(rows, clock && clock->is_time, table, options);
   for (const TimedCounts& row : rows) {
     trace.counts = {trace.counts.sent + row.sent, trace.counts.lost + row.lost};
     trace.intervals += row.length;
     table.check_limit(trace.counts.sent, kMaxTracePackets, "packet");
   }
   if (trace.counts.sent == 0) table.refuse("has no packet; if all is lost, give `sent`");
+  if (!options.scatters_losses)
+    time_losses(rows, trace.counts.sent / trace.intervals, clock && clock->is_time, table, options);
+  trace.intervals = 0;
+  for (const TimedCounts& row : rows) trace.intervals += row.length;
   const std::optional<double> rate = even_rate(rows, trace.counts.sent / trace.intervals);
   for (TimedCounts& row : rows) row.length = rate ? *rate * row.length : row.sent;
   const std::vector<bool> come_last = losses_come_last(rows);

@@ -15,10 +15,6 @@ constexpr double kStretch = 128;  // Places, within which a steady sender meets 
 // By how much a step may be off: the interval, as two crystals differ, and one that was measured.
 constexpr double kDriftOfClocks = 0.0005, kDoubtOfAStep = 0.005;
 
-double gap_before(Ticks ticks, std::size_t at) { return ticks[at].time - ticks[at - 1].time; }
-double places_before(Ticks ticks, std::size_t at) {
-  return ticks[at].place - ticks[at - 1].last_place;
-}
 double span_of(Ticks ticks) { return ticks.back().last_place - ticks.front().place; }
 double sum_of(const std::vector<double>& values) {
   return std::accumulate(values.begin(), values.end(), 0.0);
@@ -176,32 +172,6 @@ void keep_outages_whole(Ticks ticks, double pause, std::vector<double>& missing)
   }
 }
 
-double blur_of(double pause, double interval_ms) {
-  constexpr double kJitterMs = 50;
-  return std::max(1.5 * pause, kJitterMs / interval_ms);
-}
-
-// How long each tick's packets waited. A long wait comes at once and ends in a burst. A lag that
-// comes or goes slowly is the sender's own pace: a slow spell, and then a fast one.
-std::vector<double> waits(Ticks ticks, double pause, double blur) {
-  std::vector<double> waited(ticks.size());
-  const std::optional<Floor> floor = steady_floor(ticks, pause);
-  if (!floor) return waited;
-  for (std::size_t at = 0; at < ticks.size(); ++at) waited[at] = floor->delay(at) * floor->step();
-  double jump = 0;
-  for (std::size_t at = 0, begin = 0, peak = 0; at < ticks.size(); ++at) {
-    jump = std::max(jump, waited[at] - (at > begin ? waited[at - 1] : 0));
-    if (waited[at] > waited[peak]) peak = at;
-    if (waited[at] >= 1) continue;
-    const double most = waited[peak];
-    if (most > 2 * blur && (2 * jump < most || ticks[at].time - ticks[peak].time > most))
-      std::ranges::fill(std::span(waited).subspan(begin, at - begin), 0);
-    begin = peak = at + 1;
-    jump = 0;
-  }
-  return waited;
-}
-
 }  // namespace
 
 double even_step(Ticks ticks) {
@@ -293,18 +263,34 @@ std::optional<std::size_t> find_repeated_rows(Ticks ticks) {
   return std::nullopt;
 }
 
-bool makes_up_for_a_slow_spell(Ticks ticks, double interval_ms) {
+Waits find_waits(Ticks ticks, double interval_ms) {
+  constexpr double kJitterMs = 50;
   const double pause = std::max(usual_pause(ticks), 1.0);
-  return waits(ticks, pause, blur_of(pause, interval_ms)) != waits(ticks, pause, INFINITY);
+  Waits waits{std::vector<double>(ticks.size()), std::max(1.5 * pause, kJitterMs / interval_ms)};
+  std::vector<double>& waited = waits.of_ticks;
+  const std::optional<Floor> floor = steady_floor(ticks, pause);
+  if (!floor) return waits;
+  for (std::size_t at = 0; at < ticks.size(); ++at) waited[at] = floor->delay(at) * floor->step();
+  double jump = 0;
+  for (std::size_t at = 0, begin = 0, peak = 0; at < ticks.size(); ++at) {
+    jump = std::max(jump, waited[at] - (at > begin ? waited[at - 1] : 0));
+    if (waited[at] > waited[peak]) peak = at;
+    if (waited[at] >= 1) continue;
+    const double most = waited[peak];
+    if (most > 2 * waits.blur && (2 * jump < most || ticks[at].time - ticks[peak].time > most)) {
+      std::ranges::fill(std::span(waited).subspan(begin, at - begin), 0);
+      waits.has_slow_spell = true;
+    }
+    begin = peak = at + 1;
+    jump = 0;
+  }
+  return waits;
 }
 
-std::vector<RateChange> find_rate_changes(Ticks ticks, double interval_ms) {
+std::vector<RateChange> find_rate_changes(Ticks ticks, const Waits& waits) {
   constexpr int kDeepest = 32;  // Beyond it the search halves, so that it cannot take n² steps.
-  const double pause = std::max(usual_pause(ticks), 1.0);
-  const double blur = blur_of(pause, interval_ms);
   // Packets that waited were sent on time.
-  const std::vector<double> waited = waits(ticks, pause, blur);
-  const auto time = [&](std::size_t at) { return ticks[at].time - waited[at]; };
+  const auto time = [&](std::size_t at) { return ticks[at].time - waits.of_ticks[at]; };
   std::vector<RateChange> changes;
   // Ramer, Douglas and Peucker: a line is split at the point farthest from it.
   const auto follow = [&](const auto& self, std::size_t from, std::size_t to, int depth) -> void {
@@ -315,13 +301,13 @@ std::vector<RateChange> find_rate_changes(Ticks ticks, double interval_ms) {
       const double off = time(at) - time(from) - step * (ticks[at].place - ticks[from].place);
       farthest = std::max(farthest, {std::abs(off), at});
     }
-    if (farthest.first > blur) {
+    if (farthest.first > waits.blur) {
       const std::size_t middle = depth < kDeepest ? farthest.second : (from + to) / 2;
       self(self, from, middle, depth + 1);
       self(self, middle, to, depth + 1);
       return;
     }
-    const bool is_as_stated = std::abs(step - 1) < std::max(kSameRate, blur / places);
+    const bool is_as_stated = std::abs(step - 1) < std::max(kSameRate, waits.blur / places);
     const double length = is_as_stated ? 1 : std::max(step, 0.0);
     if (changes.empty() || changes.back().step != length) changes.push_back({from, length});
   };

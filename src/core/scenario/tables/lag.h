@@ -28,6 +28,13 @@ struct Tick {
 // There are at least two, and their places rise.
 using Ticks = std::span<const Tick>;
 
+inline double gap_before(Ticks ticks, std::size_t at) {
+  return ticks[at].time - ticks[at - 1].time;
+}
+inline double places_before(Ticks ticks, std::size_t at) {
+  return ticks[at].place - ticks[at - 1].last_place;
+}
+
 // The time from row to row, if rows have ticks of their own that lie whole steps apart. Else 0.
 double even_step(Ticks ticks);
 // The median time for each place, over stretches of so many places.
@@ -53,8 +60,15 @@ MissingRows find_missing_rows(Ticks ticks);
 // The first tick at which the time goes back or stands still, so that the lag falls for good.
 std::optional<std::size_t> find_repeated_rows(Ticks ticks);
 
-// Such a sender seems steady, since its lag comes back to the floor. No row may be missing.
-bool makes_up_for_a_slow_spell(Ticks ticks, double interval_ms);
+// A long wait comes at once and ends in a burst. A lag that comes or goes slowly is the sender's
+// own pace: a slow spell, and then a fast one. No row may be missing.
+struct Waits {
+  std::vector<double> of_ticks;
+  double blur = 0;
+  bool has_slow_spell = false;
+};
+
+Waits find_waits(Ticks ticks, double interval_ms);
 
 // From this tick on, each place lasts so many intervals.
 struct RateChange {
@@ -63,6 +77,6 @@ struct RateChange {
 };
 
 // Few of them, which together follow the clock to within its blur. No row may be missing.
-std::vector<RateChange> find_rate_changes(Ticks ticks, double interval_ms);
+std::vector<RateChange> find_rate_changes(Ticks ticks, const Waits& waits);
 
 }  // namespace layercast::inline scenario

@@ -35,4 +35,10 @@ struct Silences {
 Silences settle_late_counts(std::vector<TimedCounts>& rows, double usual_packets,
                             const TraceOptions& options);
 
+// Sets each row's `stretch`. No counts show a key frame that every row has, nor, unless the rows
+// `are_timed`, whether a larger one lasted longer. So it refuses those whose losses have no certain
+// length, unless `even_rows` or `slowest_rate` gives them one. `mean` is their packets an interval.
+void time_losses(std::vector<TimedCounts>& rows, double mean, bool are_timed, const Table& table,
+                 const TraceOptions& options);
+
 }  // namespace layercast::inline scenario

@@ -1,4 +1,5 @@
-// The rows that `where` leaves out: another receiver's, a stretch that is not wanted, or an outage.
+// The rows that are not read: the empty ones, and those that `where` leaves out. They may be
+// another receiver's, a stretch that is not wanted, or an outage.
 #pragma once
 
 #include <functional>
@@ -7,11 +8,26 @@
 
 namespace layercast::inline scenario {
 
+// As one value of `where` does.
+void keep_rows(Table& table, std::size_t column, std::string_view wanted,
+               bool may_keep_none = false);
+
+// Applies `where`, and gives the columns that still have something to tell: those whose rows it
+// only thinned out. Leaving one mark out does not make the others arrivals.
+std::vector<std::size_t> select_rows(Table& table, const TraceOptions& options);
+
+// The row's cells that `where` does not keep.
+std::string why_left_out(const Table& table, const Table::Row& row, const TraceOptions& options);
+
+// The headings that the user named, with these in place of a `column`.
+std::vector<std::string> names_in(const TraceOptions& options, std::vector<std::string> names);
+
 // Whether a cell says in words that nothing arrived, as "timeout" does.
 bool speaks_of_failure(std::string_view cell);
 
 // Whether `where` has "!none" for the column, which takes its rows as they stand.
 bool is_vouched_for(const Table& table, std::size_t column, const TraceOptions& options);
+std::string vouching_for(const Table& table, std::size_t column);  // As a refusal offers it.
 
 // What a row's flag or counts say.
 enum class RowFate { kArrived, kLost, kNothingSent, kUnsaid };
@@ -30,5 +46,10 @@ struct LeftOut {
 
 // Before each row that is read, and after the last.
 std::vector<LeftOut> left_out_between(const Table& table);
+
+// The empty rows that stand for packets, before each row and after the last. Without `empty` none
+// does, and the table is refused if they may be losses beside the `counts` of its other rows.
+std::vector<std::uint32_t> settle_empty_rows(const Table& table, const TraceOptions& options,
+                                             RowCounts counts);
 
 }  // namespace layercast::inline scenario

@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <cctype>
 #include <cmath>
-#include <unordered_map>
+#include <unordered_set>
 
 #include "core/scenario/tables/clock.h"
 #include "core/scenario/tables/left_out.h"
+#include "core/scenario/tables/written_times.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -14,25 +15,19 @@ namespace {
 // What has a few values by its nature, or stays at one while the walker stands.
 constexpr const char* kSettings =
     "len|size|bytes|ttl|mcs|cqi|chan|freq|cell|pci|port|type|layer|rate|speed|veloc|dist|odom|"
-    "itude|"
-    "^(lat|lon|lng|alt)$";
+    "itude|antenna|noise|^(lat|lon|lng|alt)$";
+constexpr auto kDamage = R"(fcs|crc|checksum|corrupt|damag|malform|\b(bad|tei)\b)";
 
-// Also true and false, and one with a short unit. NaN for other text.
+// Also true and false, a time, and a number with a unit. NaN for other text.
 double number_in(std::string_view cell) {
-  constexpr std::size_t kLongestUnit = 4;
   if (const double value = value_of(cell); std::isfinite(value)) return value;
-  const std::size_t unit = cell.find_first_not_of("0123456789.,+-");
-  const bool has_unit = unit != cell.npos && cell.size() - unit <= kLongestUnit &&
-                        cell.find_first_of("0123456789", unit) == cell.npos;
-  return has_unit ? value_of(cell.substr(0, unit)) : NAN;
+  return cell.find_first_of("0123456789-") == 0 ? time_in(cell) : NAN;
 }
 
 // Of text that is no number. Each word is a kind of its own, and so is an empty cell.
 std::string kind_of(std::string_view cell) {
   if (cell.find_first_of("0123456789") == cell.npos) return lower_case(cell);
-  const bool is_sentence =
-      std::isalpha(static_cast<unsigned char>(cell.front())) != 0 && cell.find(' ') != cell.npos;
-  return is_sentence ? "1 sentence" : "1 code";
+  return isalpha(cell.front() & 0xff) && cell.find(' ') != cell.npos ? "1 sentence" : "1 code";
 }
 
 // How many of these sorted numbers come before the measurements that the rest are. They lie close
@@ -67,19 +62,22 @@ std::size_t count_of_outliers(Iterator begin, Iterator end) {
 }
 
 // By the cells as they are written, whatever they mean: all but the commonest of a few, or those
-// of the one that many more rows have than any other.
-std::size_t rows_with_a_code(const Table& table, std::size_t column) {
-  constexpr std::size_t kFew = 8;
-  constexpr std::size_t kLeastPile = 5;
-  std::unordered_map<std::string_view, std::size_t> counts;
-  for (std::size_t row = 0; row < table.rows.size(); ++row) ++counts[table.cell(row, column)];
-  std::size_t most = 0;
-  std::size_t second = 0;
+// of the one that many more rows have than any other. Unless it `is_suspect` already, the column
+// must behave as a mark does: it has two cells or one usual one, and keeps coming back to them. A
+// setting moves on, and a measurement spreads.
+std::size_t rows_with_a_code(const Table& table, std::size_t column, bool is_suspect) {
+  constexpr std::size_t kFew = 8, kLeastPile = 5;
+  const auto counts = table.tally(column, is_suspect ? -1 : 256);
+  std::size_t most = 0, second = 0, changes = 0;
   for (const auto& [cell, count] : counts) {
     second = std::max(second, std::min(most, count));
     most = std::max(most, count);
   }
+  for (std::size_t row = 1; row < table.rows.size(); ++row)
+    changes += table.cell(row, column) != table.cell(row - 1, column);
   const std::size_t others = table.rows.size() - most;
+  if (!is_suspect && (changes < counts.size() || (counts.size() > 2 && most < 2 * others)))
+    return 0;
   // A seated phone's level has few values too, but a floor under a level piles up.
   if (counts.size() <= kFew && mentions(table.headings[column], "rssi|rsr[pq]|si?nr|lev|dbm|power"))
     return 0;
@@ -87,11 +85,12 @@ std::size_t rows_with_a_code(const Table& table, std::size_t column) {
   return most >= kLeastPile && most > 3 * second ? std::min(most, others) : 0;
 }
 
+// Those of 0 before the first time are none of them.
 std::size_t rows_without_a_time(const Table& table, std::size_t column) {
   std::size_t rows = 0;
   bool has_begun = false;
-  for (std::size_t row = 0; row < table.rows.size(); ++row) {
-    const double time = value_of(table.cell(row, column));
+  for (const Table::Row& row : table.rows) {
+    const double time = number_in(table.cell(row, column));
     has_begun |= time > 0;
     rows += !(time > 0) && (has_begun || time != 0);
   }
@@ -101,14 +100,16 @@ std::size_t rows_without_a_time(const Table& table, std::size_t column) {
 }  // namespace
 
 void refuse_marks(const Table& table, std::size_t column, std::span<const std::uint8_t> lost) {
-  const std::size_t missing = std::ranges::count(lost, 1);
-  std::size_t gaps = 0;
-  for (std::size_t packet = 1; packet < lost.size(); ++packet)
-    gaps += lost[packet] > lost[packet - 1];
+  const std::string& heading = table.headings[column];
   // The packets of a frame share these, so those of a key frame pile up.
-  if (mentions(table.headings[column], R"(^(rtp.?(timestamp|ts)|pts|dts)$)") &&
+  if (mentions(heading, R"(^(rtp.?(timestamp|ts)|pts|dts)$)") &&
       rows_without_a_time(table, column) == 0)
     return;
+  constexpr auto kHarmless =
+      R"(^((is|was|rx|rtp|wlan(\.fc)?|tcp\.analysis|mac|video|radiotap(\.flags)?)[ .])?)"
+      R"((marker|m|retr(y|ie[sd]|ans\w*|x)|dup\w*|key[ -]?(frame)?|more ?data|pwrmgt|short ?gi|antenna))"
+      R"(( (bit|flag|pkt|packet))?\W*$)";
+  if (mentions(in_words(heading), kHarmless) && table.tally(column, 2).size() <= 2) return;
   std::vector<double> numbers;
   std::map<std::string, std::size_t> kinds;
   for (std::size_t row = 0; row < table.rows.size(); ++row) {
@@ -120,12 +121,7 @@ void refuse_marks(const Table& table, std::size_t column, std::span<const std::u
     }
   }
   std::ranges::sort(numbers);
-  const bool are_flags = kinds.empty() && std::ranges::all_of(numbers, [](double number) {
-                           return number == 0 || number == 1;
-                         });
-  const std::string& heading = table.headings[column];
-  std::size_t lowest = 0;
-  std::size_t highest = 0;
+  std::size_t lowest = 0, highest = 0;
   // A walker who stands still has a speed of 0, and a packed time falls far at midnight.
   const bool is_clock = is_named_as_time(table, column) && table.rises(column) &&
                         rows_without_a_time(table, column) <= 1;
@@ -136,50 +132,50 @@ void refuse_marks(const Table& table, std::size_t column, std::span<const std::u
   }
   std::size_t commonest = std::max({lowest, highest, numbers.size() - lowest - highest});
   for (const auto& [kind, count] : kinds) commonest = std::max(commonest, count);
-  std::size_t apart = table.rows.size() - commonest;
+  const std::size_t missing = std::ranges::count(lost, 1);
+  std::size_t gaps = 0;
+  for (std::size_t packet = 1; packet < lost.size(); ++packet)
+    gaps += lost[packet] > lost[packet - 1];
   // Any code may be a mark where the numbers show no loss at all, or the heading speaks of one.
-  const bool is_a_status = mentions(
-      in_words(heading), R"(\b(los[st]|rx$|received|ok|stat(us|e)?|crc|err(or|no)?|drop(ped)?|)"
-                         R"(fail(ed|ure)?|success|valid|result|outcome|fate)\b)");
   const bool is_a_setting = mentions(heading, kSettings) && numbers.size() == table.rows.size();
-  if ((missing == 0 || is_a_status) && !is_a_setting)
-    apart = std::max(apart, rows_with_a_code(table, column));
+  const bool is_a_status =
+      mentions(in_words(heading),
+               R"(\b(los[st]|rx$|rec(ei)?v(ed|d)?|ok|stat(us|e)?|err(ors?|no)?|drop(ped)?|)"
+               R"(fail(ed|ure)?|success|(in)?valid|result|outcome|fate)\b)") ||
+      mentions(in_words(heading), kDamage);
+  const std::size_t coded =
+      is_a_setting ? 0 : rows_with_a_code(table, column, missing == 0 || is_a_status);
+  const std::size_t apart = std::max(table.rows.size() - commonest, coded);
 
-  // A flag may say many things. Its heading may tell, or else so many numbers are missing that lost
-  // packets plainly have no rows. A first row often lacks what takes two packets to measure.
-  constexpr std::size_t kNegligible = 20;
-  constexpr auto kHarmless = R"(^((is|was|rx|rtp|wlan(\.fc)?|tcp\.analysis|mac|video)[ .])?)"
-                             R"((marker|m|retr(y|ie[sd]|ans\w*|x)|dup\w*|key[ -]?(frame)?))"
-                             R"(( (bit|flag|pkt|packet))?\W*$)";
-  if (are_flags && mentions(in_words(heading), kHarmless)) return;
-  // So may an odd measurement, where gap after gap shows the same.
-  constexpr std::size_t kManyGaps = 8;
-  const bool is_suspect =
-      are_flags ? mentions(heading, "los[st]|rec|rx|ok|stat|crc|err|drop|fail|succ|valid")
-                : !kinds.empty() || gaps < kManyGaps || is_a_status ||
-                      mentions(heading, "rtt|delay|latency|time");
-  if (apart > 1 && (is_suspect ? kNegligible : 1) * apart > missing) {
+  // An odd measurement marks nothing where gap after gap shows that lost packets have no rows. A
+  // first row often lacks what takes two packets to measure.
+  constexpr std::size_t kNegligible = 20, kManyGaps = 8;
+  const bool is_suspect = !kinds.empty() || gaps < kManyGaps || is_a_status || coded > 0 ||
+                          mentions(heading, "rtt|delay|latency|time");
+  // However few the marked rows are beside the other losses, they may be the longest outage.
+  const bool is_marked = coded > kManyGaps || (is_suspect ? kNegligible : 1) * apart > missing;
+  if (apart > 1 && is_marked) {
     table.ask(
         table.describe(column) + " may mark lost packets",
-        fmt::format(
-            R"(Keep the arrivals with where = {{ HEADING = "VALUE" }}, leave a mark out with "!VALUE",)"
-            "\n"
-            R"(or keep all with where = {{ {} = "!none" }} (--where).)",
-            column + 1));
+        R"(Keep the arrivals with where = { HEADING = "VALUE" }, leave a mark out with "!VALUE",)"
+        "\nor keep all with " +
+            vouching_for(table, column) + ".");
   }
 }
 
-void refuse_marks(const Table& table, std::size_t column, std::span<const RowCounts> rows) {
-  std::unordered_map<std::string_view, bool> is_mark;
-  for (std::size_t row = 0; row < rows.size(); ++row) {
+void refuse_marks(const Table& table, std::size_t column, const std::vector<bool>& arrived,
+                  TraceFormat format) {
+  // Beside flags, a column that speaks of damage must say the same of all arrivals.
+  if (format != TraceFormat::kCounts && !mentions(table.label(column), kDamage)) return;
+  std::unordered_set<std::string_view> seen;
+  for (std::size_t row = 0; row < arrived.size(); ++row) {
     const std::string_view cell = table.cell(row, column);
-    if (rows[row].sent <= 0 || rows[row].lost > 0 || is_value(cell)) continue;
-    if (!is_mark.contains(cell)) is_mark[cell] = speaks_of_failure(cell);
-    if (!is_mark[cell]) continue;
+    if (!arrived[row] || !seen.insert(cell).second) continue;
+    if (format != TraceFormat::kCounts ? seen.size() == 1 : !speaks_of_failure(cell)) continue;
     table.refuse(
-        fmt::format("{} says {}, but the row counts no loss. Write its packets as lost, or if they "
-                    R"(arrived, add where = {{ {} = "!none" }} (--where))",
-                    table.describe(column), in_quotes(cell), column + 1),
+        fmt::format("{} says {}, but the row counts no loss. Write its packets as lost, or "
+                    "if they arrived, add {}",
+                    table.describe(column), in_quotes(cell), vouching_for(table, column)),
         row);
   }
 }

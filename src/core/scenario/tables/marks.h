@@ -9,7 +9,8 @@ namespace layercast::inline scenario {
 // packets that their numbers show to be `lost`.
 void refuse_marks(const Table& table, std::size_t column, std::span<const std::uint8_t> lost);
 
-// The same for rows of counts that lose nothing by their own account.
-void refuse_marks(const Table& table, std::size_t column, std::span<const RowCounts> rows);
+// The same for rows of counts or flags, all of whose packets `arrived` by their own account.
+void refuse_marks(const Table& table, std::size_t column, const std::vector<bool>& arrived,
+                  TraceFormat format);
 
 }  // namespace layercast::inline scenario

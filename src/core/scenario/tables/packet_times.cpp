@@ -1,12 +1,12 @@
-#include "core/scenario/tables/packet_times.h"
-
+// From the packets of a table of flags or sequence numbers to their replay.
 #include <algorithm>
 #include <utility>
 
 #include "core/scenario/tables/clock.h"
-#include "core/scenario/tables/empty_rows.h"
 #include "core/scenario/tables/even_replay.h"
 #include "core/scenario/tables/left_out.h"
+#include "core/scenario/tables/median.h"
+#include "core/scenario/tables/written_times.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -106,16 +106,35 @@ void stretch_to_clock(const Table& table, const RowClock& clock, TraceFile& trac
   trace.intervals = trace.lost.size() / rate;
 }
 
-bool shows_time(const std::optional<RowClock>& clock) {
-  return clock && (clock->is_time || !clock->counts);
+// Those that the clock shows to be late, and those that a column of delays does.
+void lose_late_packets(const Table& table, std::vector<std::size_t> late, TraceFile& trace) {
+  for (const std::size_t column : table.unread) {
+    if (!mentions(table.label(column), R"(\b(rtt|owd|delay|latency|round ?trip))")) continue;
+    std::vector<double> delays;
+    for (const Table::Row& row : table.rows)
+      delays.push_back(std::fmax(time_in(table.cell(row, column)), 0));
+    const double usual = median(delays);
+    const bool has_unit = mentions(table.cell(delays.size() / 2, column), R"(\d ?\S*s$)");
+    const std::optional<double> unit_ms = has_unit ? 1000 : stated_unit_ms(table, column);
+    for (std::size_t row = 0; row < delays.size(); ++row) {
+      if (trace.packets[row].empty() || trace.lost[trace.packets[row].begin] != 0) continue;
+      const double ms = (delays[row] - usual) * unit_ms.value_or(usual < 0.2 ? 1000 : 1);
+      if (unit_ms && ms > kLongestPauseMs) late.push_back(row);
+      if (unit_ms || ms <= kLongestPauseMs || delays[row] < 20 * usual) continue;
+      table.refuse(fmt::format("{} may show a late packet. Head it with its unit, or add {}",
+                               table.describe(column), vouching_for(table, column)),
+                   row);
+    }
+  }
+  for (const std::size_t row : late) trace.lost[trace.packets[row].begin] = 1;
+  if (!late.empty()) table.note("counting as lost what came over half a second late");
 }
 
 // A narrow counter reads the same after an outage that is longer by a whole turn.
-void refuse_unseen_turns(const Table& table, const TraceOptions& options,
-                         const std::optional<RowClock>& clock) {
+void refuse_unseen_turns(const Table& table, const TraceOptions& options, double pause) {
   if (options.wrap_bits.value_or(16) >= 16 || options.sent || options.short_outages) return;
   const std::int64_t turn = 1LL << *options.wrap_bits;
-  if (shows_time(clock) && 2 * std::max(clock->pause, 8.0) <= turn) return;
+  if (2 * std::max(pause, 8.0) <= turn) return;
   table.refuse(fmt::format(
       "the numbers come round every {} packets, or {} s, so they hide most of a longer outage. "
       "Give `sent` (--sent), or if no outage was that long, short_outages = true (--short-outages)",
@@ -163,20 +182,19 @@ void replay_by_time(const Table& table, const TraceOptions& options, TraceFile& 
       unflagged += !is_numbered && packets.empty();
     }
     clock = read_clock(table, rows, trace.lost.size() + unflagged, options, trace.turn);
+    lose_late_packets(table, clock ? clock->late : std::vector<std::size_t>(), trace);
   }
   const std::int64_t unsent = clock ? insert_skipped_packets(table, options, *clock, trace) : 0;
   if (!clock) refuse_outages_left_out(table, options);
-  refuse_unseen_turns(table, options, clock);
-  if (is_numbered && !options.sent && !options.restarts && !shows_time(clock))
+  const bool shows_time = clock && (clock->is_time || !clock->counts);
+  refuse_unseen_turns(table, options, shows_time ? clock->pause : INFINITY);
+  if (is_numbered && !options.sent && !options.restarts && !shows_time)
     refuse_lone_gap(table, trace);
   const RowCounts replayed = counts_of(trace.lost);
   trace.counts = {replayed.sent - unsent, replayed.lost - unsent};
   trace.intervals = trace.lost.size();
-  if (clock) {
-    stretch_to_clock(table, *clock, trace);
-    trace.join.clock = clock->column;
-    trace.join.readings = last_readings(table, *clock);
-  }
+  if (clock) stretch_to_clock(table, *clock, trace);
+  if (clock) hand_on(table, *clock, trace);
   trace.packets = std::vector<Range>();
 }
 

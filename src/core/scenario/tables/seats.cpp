@@ -3,18 +3,13 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
-#include <sstream>
 
-#include "core/scenario/tables/cut_off.h"
+#include "core/scenario/tables/clock.h"
+#include "core/scenario/tables/left_out.h"
 #include "core/scenario/tables/summaries.h"
 
 namespace layercast::inline scenario {
 namespace {
-
-struct SeatRow {
-  double sinr_db;
-  std::uint32_t line;
-};
 
 // What loggers and spreadsheets write where nothing was measured.
 bool is_no_reading(std::string_view cell) {
@@ -23,6 +18,7 @@ bool is_no_reading(std::string_view cell) {
 
 double sinr_in(const Table& table, std::size_t row, std::size_t column) {
   const std::string_view cell = table.cell(row, column);
+  if (is_no_reading(cell)) return NAN;
   const double sinr_db = value_of(bare_number(cell));
   const bool has_digit = cell.find_first_of("0123456789") != std::string_view::npos;
   if (has_digit && std::abs(sinr_db) <= kMaxSinrDb) return sinr_db;
@@ -37,8 +33,8 @@ bool is_called_linear(const Table& table) {
   constexpr auto kRemark =
       R"(\b(si?nrs?|cinr|units?|scale|values)\W{1,8}(\w{1,12}\W{1,8}){0,2}lin(ear)?\b|)"
       R"(\blinear (si?nr|cinr|unit|scale|value|ratio|power))";
-  std::istringstream remarks(table.remarks);
-  for (std::string line; std::getline(remarks, line);) {
+  for (std::string_view rest = table.remarks; !rest.empty();) {
+    const std::string_view line = take_line(rest);
     const bool says_db = mentions(line, R"(\bdb\b)") && !mentions(line, R"(\bnot (in )?db\b)");
     if (!says_db && mentions(line, kRemark)) return true;
   }
@@ -48,54 +44,130 @@ bool is_called_linear(const Table& table) {
   });
 }
 
-// Simulators write ratios, and modems write steps.
+// Simulators write ratios, and modems write steps from some floor. So beside the unit, no number
+// may stand but one with a unit of its own.
 void refuse_other_units(const Table& table, std::size_t column) {
-  constexpr auto kOther = R"(\b(lin(ear)?|dbm|index|[cd]db)\b|%)";
+  constexpr auto kOther = R"(\b(lin(ear)?|dbm|index|idx|code|[cd]db)\b|%)";
   constexpr auto kScaled =
-      R"(\b(steps|tenths)\b|\D (x|×|\*) ?\d+\b|[a-z]\*\d|[(\[] *(0?[.,]\d+|1/\d+) *db)";
+      R"(\b(steps|tenths|half|biased|shifted|scaled|q\d+)\b|offset|\D (x|×|\*) ?\d+\b|\d ?\*)"
+      R"(|(nr|db)\W*(([+*/]|×|- |− |plus|minus) ?\d|(-|−)\d\d)|nr (index|idx|code))"
+      R"(|[(\[][^)\]]*(\d[^)\]]*db|db[^)\]]*\d(?![\d.,]* ?([kmg]hz|%|m\b))))";
+  constexpr auto kShifted = R"(nr\b[^,;\n]{0,24}(offset|\b(raw|value|index|db)\W* [-+*/] \d))";
   const std::string label = table.label(column);
   const bool names_db = mentions(label, R"(\bdb\b)");
-  if (!mentions(label, kScaled) &&
+  if (!mentions(label, kScaled) && !mentions(table.remarks, kShifted) &&
       (names_db || !(mentions(label, kOther) || is_called_linear(table))))
     return;
   table.refuse(table.describe(column) +
                " is said not to be in plain dB. Convert it, and give its unit as dB");
 }
 
-// In a long table, another column says what each row measures.
-void refuse_other_quantities(const Table& table, std::size_t column) {
-  constexpr auto kSinr = R"(^(\w{1,4}[-_ ])?(si?nr|cinr)([-_ (]+db\)?)?$)";
-  if (mentions(table.label(column), "si?nr|cinr")) return;
-  table.check_limit(table.unread.size(), kMaxTableColumns, "column");
-  for (const std::size_t other : table.unread) {
-    const auto is_sinr = [&](const Table::Row& row) {
-      const std::string name = lower_case(table.cell(row, other));
-      return name.find("nr") != name.npos && mentions(name, kSinr);
-    };
-    const auto rest = std::ranges::find_if_not(table.rows, is_sinr);
-    if (rest == table.rows.end() || std::ranges::none_of(table.rows, is_sinr)) continue;
-    table.refuse(table.describe(other) + " names another quantity; keep only the rows of the SINR",
-                 rest - table.rows.begin());
+// Whether the column says of which network, cell or quantity each row is. Its heading or its words
+// may show that. Or else, in a log, its values take turns, and often at one time.
+bool names_sources(const Table& table, std::size_t column, std::size_t other) {
+  constexpr auto kSource =
+      R"((op(e|é)ra[td]\w*|betreiber|anbieter|provider|carrier|plmn|mnc|network|netz|cell|zelle)"
+      R"(|\b(pci|e?ci|cid|[eg]nb|band|rat|tech\w*|b?ssid)|arfcn)\W*(name|id|code|type|mode)?\W*$)";
+  constexpr std::size_t kMostSources = 500, kMostTurns = 8, kFewRows = 5;
+  const auto counts = table.tally(other, kMostSources);
+  std::size_t most = 0, quantities = 0;
+  for (const auto& [cell, count] : counts) {
+    most = std::max(most, count);
+    quantities += mentions(cell, R"(^(\w{1,4}[-_ ])?(si?nr|cinr)([-_ (]+db\)?)?$)");
   }
+  if (counts.size() < 2 || counts.size() > kMostSources) return false;
+  if (quantities > 0 && !mentions(table.label(column), "si?nr|cinr")) return true;
+  // A walk may stray into the next cell for a moment.
+  const std::size_t rows = table.rows.size();
+  if (rows - most < std::max(kFewRows, rows / 50)) return false;
+  if (mentions(table.label(other), kSource)) return true;
+  const auto time =
+      std::ranges::find_if(table.unread, [&](auto at) { return is_named_as_time(table, at); });
+  if (time == table.unread.end() || counts.size() > kMostTurns || rows < 4 * kMostTurns)
+    return false;
+  std::size_t at_once = 0;
+  for (std::size_t row = 1; row < rows; ++row) {
+    at_once += table.cell(row, *time) == table.cell(row - 1, *time) &&
+               table.cell(row, other) != table.cell(row - 1, other) &&
+               is_word(table.cell(row, other));
+  }
+  return at_once > 0.4 * rows || table.turns(other, counts.size()) > 0.6;
 }
 
-bool has_no_headings(const Table& table) {
-  return std::ranges::all_of(table.headings, &std::string::empty);
+// Whether one of the column's cells sets the rows with no SINR apart, as "no service" does in any
+// language, or an RSRP that is missing too. Under a word, a SINR that is always 0 is none either.
+bool marks_no_service(const Table& table, std::size_t column, std::vector<double>& sinr_db) {
+  struct Rows {
+    std::size_t empty = 0, zero = 0, read = 0;
+  };
+  std::map<std::string_view, Rows> by_cell;
+  for (std::size_t row = 0; row < sinr_db.size(); ++row) {
+    Rows& rows = by_cell[table.cell(row, column)];
+    ++(std::isnan(sinr_db[row]) ? rows.empty : sinr_db[row] == 0 ? rows.zero : rows.read);
+  }
+  constexpr auto kNoService = R"(^(no|out of) ?(serv|signal|coverage|network))";
+  constexpr double kLeastServedDb = -10;  // Beside such words, a higher one is left from before.
+  std::erase_if(by_cell, [&](const auto& entry) {
+    const auto& [cell, rows] = entry;
+    if (rows.read == 0 && (rows.empty > 2 || (rows.zero > 4 && is_word(cell)))) return false;
+    return !mentions(in_words(cell), kNoService) && !(rows.read == 0 && speaks_of_failure(cell));
+  });
+  bool marks = false;
+  for (std::size_t row = 0; row < sinr_db.size(); ++row) {
+    if (!by_cell.contains(table.cell(row, column)) || sinr_db[row] <= kLeastServedDb) continue;
+    sinr_db[row] = NAN;
+    marks = true;
+  }
+  return marks;
+}
+
+// The lines of the places that have no SINR. Refuses a sign that
+// they had no service, unless `empty` says what they are. Only the others keep their rows.
+std::vector<std::uint32_t> take_out_unserved(Table& table, std::size_t column,
+                                             const TraceOptions& options) {
+  constexpr std::size_t kLongSilence = 24;
+  std::vector<double> sinr_db;
+  for (std::size_t row = 0; row < table.rows.size(); ++row)
+    sinr_db.push_back(sinr_in(table, row, column));
+  std::string sign;
+  for (const std::size_t other : table.unread) {
+    if (marks_no_service(table, other, sinr_db)) sign = table.describe(other) + " sets apart";
+  }
+  std::vector<std::uint32_t> lines;
+  std::vector<Table::Row> served;
+  for (std::size_t row = 0, run = 0; row < sinr_db.size(); ++row) {
+    run = std::isnan(sinr_db[row]) ? run + 1 : 0;
+    if (run == kLongSilence && sign.empty()) sign = "has a long run of";
+    const std::uint32_t blank = table.headings.size() == 1 ? table.rows[row].empty_before : 0;
+    lines.insert(lines.end(), blank + (run > 0), table.rows[row].line);
+    if (run == 0) served.push_back(table.rows[row]);
+  }
+  for (const Table::Row& row : table.left_out) {
+    if (!row.is_outage || options.skips) continue;
+    sign = "`where` leaves out";
+    lines.push_back(row.line);
+  }
+  if (!sign.empty() && !options.empty) {
+    table.ask(
+        sign + " rows with no SINR",
+        R"(If they had no service, add empty = "lost". If nobody measured, add empty = "nothing".)");
+  }
+  table.rows = std::move(served);
+  return lines;
 }
 
 // A heading may be a setting in dB, or a data frame's number for the column.
 void refuse_doubtful_first_seat(const Table& table, std::size_t column) {
-  if (!has_no_headings(table) || table.rows.size() < 3) return;
+  if (table.is_headed() || table.rows.size() < 3) return;
   const auto rest_mentions = [&](const char* pattern) {
-    return std::ranges::count_if(std::span(table.rows).subspan(1), [&](const Table::Row& row) {
-      return mentions(table.cell(row, column), pattern);
-    });
+    const auto has = [&](const auto& row) { return mentions(table.cell(row, column), pattern); };
+    return std::any_of(table.rows.begin() + 1, table.rows.end(), has);
   };
   const std::string_view first = table.cell(0, column);
   if (mentions(first, "db")
-          ? rest_mentions("db") > 0
+          ? rest_mentions("db")
           : first != std::to_string(table.cell(0, 0).empty() ? column - 1 : column) ||
-                rest_mentions(R"(^\W*\d+$)") > 0)
+                rest_mentions(R"(^\W*\d+$)"))
     return;
   table.refuse(
       fmt::format("{0} may be a heading, or a seat. Give column = {0}, or put a heading above it",
@@ -105,22 +177,20 @@ void refuse_doubtful_first_seat(const Table& table, std::size_t column) {
 
 }  // namespace
 
-SeatMap read_seats_table(const TableFile& file, const std::optional<std::string>& name) {
-  std::vector<std::string> names;
-  if (name) names.push_back(*name);
-  Table table(file, names);
+SeatMap read_seats_table(const TableFile& file, const std::optional<std::string>& name,
+                         TraceOptions options) {
+  options.column = name;
+  options.format = TraceFormat::kCounts;  // Rows are held against their clock as those are.
+  Table table(file, names_in(options, {}));
   if (table.rows.empty()) table.refuse("has no seats");
   table.takes_any_number = true;
-  const auto is_named = [&](std::size_t at) { return is_same_name(table.cell(0, at), *name); };
-  if (name && has_no_headings(table) && !table.find(*name) &&
-      std::ranges::any_of(table.unread, is_named) && table.rows.size() > 1)
-    table.raise_first_row();
+  select_rows(table, options);
+  if (options.skips) table.read(*options.skips);
   if (!name && table.unread.size() != 1)
     table.ask("has several columns", "Name the one with the SINR in `column`.");
   const std::size_t column = table.read(name ? *name : table.name_of(table.unread.front()));
-  refuse_cut_number(table, {&column, 1});
+  table.check_last_line({&column, 1});
   refuse_other_units(table, column);
-  refuse_other_quantities(table, column);
   refuse_doubtful_first_seat(table, column);
   if (const auto row = summary_of_readings(table, column))
     table.refuse(
@@ -128,25 +198,44 @@ SeatMap read_seats_table(const TableFile& file, const std::optional<std::string>
             " looks like a summary, and no seat; delete the row, or put a digit in the seat's name",
         row);
 
-  std::vector<SeatRow> seats;
-  std::size_t empty = 0;
-  for (std::size_t row = 0; row < table.rows.size(); ++row) {
-    if (table.headings.size() == 1) empty += table.rows[row].empty_before;
-    if (is_no_reading(table.cell(row, column))) {
-      ++empty;
-    } else if (!table.repeats_heading_or_unit(row, column)) {
-      seats.push_back({sinr_in(table, row, column), table.rows[row].line});
+  std::erase_if(table.rows,
+                [&](const auto& row) { return table.repeats_heading_or_unit(row, column); });
+  mark_outages(table, options, [&](const Table::Row& row) {
+    return is_no_reading(table.cell(row, column)) ? RowFate::kLost : RowFate::kArrived;
+  });
+  std::vector<std::pair<double, std::uint32_t>> seats;  // With their lines.
+  if (options.skips && !table.rows.empty()) {
+    std::vector<PlacedRow> rows;
+    while (rows.size() < table.rows.size()) rows.push_back({1.0 * rows.size()});
+    for (const auto clock = read_clock(table, rows, rows.size(), options);
+         const SkippedRows& skip : clock->skipped) {
+      table.check_limit(seats.size() + skip.count, kMaxSeats, "seat");
+      seats.insert(seats.end(), skip.count, {-kMaxSinrDb, 0});
     }
   }
-  if (seats.empty()) table.refuse("has no seats, since " + table.describe(column) + " is empty");
-  table.check_limit(seats.size(), kMaxSeats, "seat");
-  std::ranges::stable_sort(seats, std::greater(), &SeatRow::sinr_db);
-  if (empty > 0) table.note("left out " + counted(empty, "row") + " with no SINR");
+  const std::vector<std::uint32_t> unserved = take_out_unserved(table, column, options);
+  if (table.rows.empty())
+    table.refuse("has no seats, since " + table.describe(column) + " is empty");
+  if (options.empty == EmptyRow::kLost) {
+    for (const std::uint32_t line : unserved) seats.emplace_back(-kMaxSinrDb, line);
+  } else if (!unserved.empty()) {
+    table.note("left out " + counted(unserved.size(), "row") + " with no SINR");
+  }
+  table.check_limit(seats.size() + table.rows.size(), kMaxSeats, "seat");
+  for (std::size_t row = 0; row < table.rows.size(); ++row)
+    seats.emplace_back(sinr_in(table, row, column), table.rows[row].line);
+  for (const std::size_t other : table.unread) {
+    if (!names_sources(table, column, other)) continue;
+    table.ask(table.describe(other) + " may name another quantity, network or cell in some rows",
+              R"(Pick one with where = { HEADING = "VALUE" }, or pool them with )" +
+                  vouching_for(table, other) + ".");
+  }
 
+  std::ranges::stable_sort(seats, std::greater(), [](const auto& seat) { return seat.first; });
   SeatMap map;
-  for (const SeatRow& seat : seats) {
-    map.sinr_db.push_back(seat.sinr_db + 0.0);  // The sum turns -0 into 0, as stored settings do.
-    map.lines.push_back(seat.line);
+  for (const auto& [db, line] : seats) {
+    map.sinr_db.push_back(db + 0.0);  // The sum turns -0 into 0, as stored settings do.
+    map.lines.push_back(line);
   }
   return map;
 }

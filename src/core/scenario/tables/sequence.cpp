@@ -3,12 +3,19 @@
 #include <cmath>
 #include <set>
 
-#include "core/scenario/tables/table.h"
+#include "core/scenario/tables/left_out.h"
 
 namespace layercast::inline scenario {
 
 // The RFC's MAX_DROPOUT and MAX_MISORDER, the lateness of a retransmission, and what chance may do.
 constexpr std::int64_t kMaxDropout = 3000, kNear = 100, kMaxLateness = 1000, kFew = 8;
+
+// How far these distances lead on from 0, with steps of less than `most`.
+static std::int64_t run_through(const std::set<std::int64_t>& distances, std::int64_t most = kFew) {
+  std::int64_t reach = 0;
+  for (const std::int64_t distance : distances) reach = distance - reach < most ? distance : reach;
+  return reach;
+}
 
 struct Sequence {
   const Table& table;
@@ -43,7 +50,9 @@ struct Sequence {
   [[noreturn]] void refuse_jump(std::int64_t from, std::size_t row) const {
     for (std::size_t i = row + 1; i < std::min(row + 4 * kFew, numbers.size()); ++i) {
       if (const std::int64_t moved = step(from, numbers[i]); moved > 0 && moved < kFew)
-        table.ask("holds two streams", "Record one alone, or pick it by a column with `where`.");
+        table.ask("holds two streams",
+                  "Record one alone, or pick it by a column with `where`. If its first packets "
+                  "came late, give `first`.");
     }
     const std::int64_t bits = std::bit_width<std::uint64_t>(std::ranges::max(numbers));
     const std::string outage =
@@ -60,6 +69,20 @@ struct Sequence {
                              "split the file here and give `joined` and `restarts`",
                              numbers[row], from, outage),
                  row);
+  }
+
+  // The first packets may come late too. Then their numbers lead up to the first row's.
+  std::int64_t earliest(std::int64_t front) const {
+    const std::int64_t most = std::min(kMaxLateness, modulus(front) / 16);
+    std::set<std::int64_t> late;
+    for (const std::int64_t number :
+         std::span(numbers).first(std::min(2 * most, std::ssize(numbers)))) {
+      const bool is_new = !options.after.number || step(*options.after.number, number) > 0;
+      if (is_new && step(number, front) > 0 && step(number, front) <= most)
+        late.insert(step(number, front));
+    }
+    const std::int64_t number = front - run_through(late, kNear);
+    return number < 0 ? number + modulus(std::ranges::max(numbers)) : number;
   }
 
   void unwrap() {
@@ -86,52 +109,39 @@ struct Sequence {
   }
 
   // An outage of nearly a turn steps back, and runs on through numbers that have come already.
-  // Nothing else fills a `sent` that is a turn longer than the numbers.
+  // Nothing else fills a `sent` that is a turn longer than the numbers. But a few may truly have
+  // come twice. Those are the turn only if nothing else lacks, and no other place has a claim.
   void take_turns_that_sent_covers() {
     const std::int64_t wrap = modulus(latest);
     if (options.sent <= highest - lowest + wrap || options.replies) return;
+    std::vector<std::pair<std::int64_t, std::size_t>> reruns;  // Their lengths, and first rows.
     std::set<std::int64_t> seen;
-    std::int64_t added = 0, run = 0;
-    for (std::size_t row = 0, went_back = 0; row < places.size(); ++row) {
-      places[row] += added;
-      const bool is_repeat = !seen.insert(places[row]).second;
-      if (row == 0) continue;
-      if (places[row] < places[row - 1]) std::tie(went_back, run) = std::pair(row, 0);
-      run += is_repeat && places[row] > places[row - 1];
-      if (run < 4 * kFew || went_back == 0 || options.sent <= highest - lowest + wrap) continue;
-      for (std::size_t at = std::exchange(went_back, 0); at <= row; ++at)
-        seen.insert(places[at] += wrap);
-      added += wrap;
+    for (std::size_t row = 0; row < places.size(); seen.insert(places[row++])) {
+      if (row > 0 && places[row] < places[row - 1]) reruns.emplace_back(0, row);
+      if (!reruns.empty() && places[row] != places[row - 1])
+        reruns.back().first += seen.contains(places[row]);
+    }
+    std::erase_if(reruns, [](const auto& rerun) { return rerun.first < 2; });
+    std::stable_partition(reruns.begin(), reruns.end(),
+                          [](const auto& rerun) { return rerun.first > 4 * kFew; });
+    for (const auto& [length, from] : reruns) {
+      const std::int64_t lacking = *options.sent - (highest - lowest + 1);
+      if (lacking < wrap) return;
+      const std::int64_t back = places[from - 1] - places[from] + 1;
+      if (length <= 4 * kFew && (from != reruns.back().second || lacking % wrap >= kFew ||
+                                 longest_gap().second >= back)) {
+        if (options.skips) return;
+        table.refuse(
+            fmt::format(
+                "steps back by {}, as after an outage of {}. If it may be one, name a column "
+                "of times as `skips`, or number the rows without a wrap. For mere "
+                "duplicates, add replies = false (--replies=false)",
+                back - 1, counted(wrap - back, "packet")),
+            from);
+      }
+      for (std::size_t row = from; row < places.size(); ++row) places[row] += wrap;
       highest += wrap;
     }
-    settle_short_reruns(wrap);
-  }
-
-  // Fewer numbers may truly have come twice. They are the lacking turn only if nothing else is
-  // lacking, and no other place has a claim to it.
-  void settle_short_reruns(std::int64_t wrap) {
-    const std::int64_t lacking = *options.sent - (highest - lowest + 1);
-    std::vector<std::size_t> reruns;
-    std::set<std::int64_t> seen;
-    for (std::size_t row = 0; row + 1 < places.size(); seen.insert(places[row++])) {
-      if (row > 0 && places[row] < places[row - 1] && places[row] < places[row + 1] &&
-          seen.contains(places[row]) && seen.contains(places[row + 1]))
-        reruns.push_back(row);
-    }
-    if (lacking < wrap || reruns.empty()) return;
-    const std::size_t from = reruns.front();
-    const std::int64_t back = places[from - 1] - places[from] + 1;
-    if (reruns.size() > 1 || lacking % wrap >= kFew || longest_gap().second >= back) {
-      if (options.skips) return;
-      table.refuse(
-          fmt::format("steps back by {}, as after an outage of {}. If it may be one, name a column "
-                      "of times as `skips`, or number the rows without a wrap. For mere "
-                      "duplicates, add replies = false (--replies=false)",
-                      back - 1, counted(wrap - back, "packet")),
-          from);
-    }
-    for (std::size_t row = from; row < places.size(); ++row) places[row] += wrap;
-    highest += wrap;
   }
 
   // The packets lost between the walk's previous file and this one, or less than none where the
@@ -261,46 +271,71 @@ struct Sequence {
     return rows_due;
   }
 
-  // How far the rows that `where` left out count on, from the first row back (-1) or from the last
-  // (1). If others of them fill gaps, they are lost packets, and these were sent too.
-  std::int64_t left_out_beyond(std::size_t column, int direction) const {
-    const std::uint32_t edge = (direction > 0 ? table.rows.back() : table.rows.front()).number;
-    const std::int64_t from = direction > 0 ? latest : numbers.front();
-    std::int64_t reach = 0;
-    bool fills_a_gap = false;
-    std::int64_t bare_inside = 0;
-    std::int64_t bare_beyond = 0;
-    const auto look = [&](const Table::Row& row) {
-      const auto number = to_number<std::int64_t>(table.cell(row, column));
+  // The rows that `where` left out for one reason. They are lost packets if their numbers fill
+  // gaps, and another stream's if they are those of arrivals.
+  struct Reason {
+    std::int64_t lead = 0;
+    std::map<std::int64_t, std::int64_t> filled;
+    std::map<std::int64_t, std::ptrdiff_t> rest;  // By its number, the next row that is read.
+  };
+
+  // They may count on from the first row back (-1), or from the last (1), wherever they are listed.
+  void take_in_rows_left_out(std::size_t column, int direction) {
+    constexpr auto kRequest = R"(^\W*(tx|sen[dt]|req\w*)\W*$)";  // Arrivals have such rows too.
+    const std::int64_t mask = modulus(std::ranges::max(numbers)) - 1, origin = latest - highest;
+    const std::int64_t end = direction > 0 ? std::ssize(numbers) : 0;
+    table.check_limit(highest - lowest, kMaxTracePackets, "packet");
+    std::vector<bool> heard(highest - lowest + 1);
+    for (const std::int64_t place : places) {
+      if (place >= lowest && place <= highest) heard[place - lowest] = true;
+    }
+    std::map<std::string, Reason> reasons;
+    std::int64_t bare_inside = 0, bare_beyond = 0;
+    for (const Table::Row& row : table.left_out) {
       const auto next = std::ranges::upper_bound(table.rows, row.number, {}, &Table::Row::number) -
                         table.rows.begin();
-      const bool is_inside = next > 0 && next < std::ssize(numbers);
-      const bool is_beyond = !is_inside && (row.number > edge) == (direction > 0);
-      if (!number || *number < 0 || *number > 1LL << 53) {
-        if (is_inside) bare_inside += step(numbers[next - 1], numbers[next]) > 1 ? 1 : -1;
-        bare_beyond += is_beyond;
-      } else if (is_inside) {
-        fills_a_gap |= step(numbers[next - 1], *number) > 0 && step(*number, numbers[next]) > 0;
-      } else if (is_beyond) {
-        const std::int64_t moved = direction * step(from + direction * reach, *number);
-        if (moved > 0 && moved < kFew) reach += moved;
+      const auto number = to_number<std::uint64_t>(table.cell(row, column));
+      if (!number) {
+        bare_beyond += next == end;
+        if (next > 0 && next < std::ssize(numbers))
+          bare_inside += step(numbers[next - 1], numbers[next]) > 1 ? 1 : -1;
+        continue;
       }
-    };
-    std::vector<Table::Row> rows = table.left_out;
-    std::ranges::sort(rows, {},
-                      [&](const Table::Row& row) { return direction * std::int64_t{row.number}; });
-    std::ranges::for_each(rows, look);
+      const std::string cells = why_left_out(table, row, options);
+      Reason& reason = reasons[cells];
+      // In each turn, the number may have one gap to fill.
+      std::int64_t& at =
+          reason.filled.try_emplace(*number, (*number - origin - lowest) & mask).first->second;
+      const bool is_inside = at < std::ssize(heard);
+      while (at < std::ssize(heard) && heard[at]) at += mask + 1;
+      const bool fills = at < std::ssize(heard);
+      if (!fills) reason.rest[*number & mask] = next;
+      reason.lead += fills ? 1 : -(is_inside && !mentions(cells, kRequest));
+      at += mask + 1;
+    }
+    std::int64_t& edge = direction > 0 ? highest : lowest;
+    std::set<std::int64_t> lost, doubtful;
+    for (const auto& [cells, reason] : reasons) {
+      for (const auto& [number, next] : reason.rest) {
+        const std::int64_t distance = (direction * (number - origin - edge)) & mask;
+        if (reason.lead > 0) lost.insert(distance);
+        if (reason.lead > 0 || next == end || (reason.lead == 0 && reason.rest.size() > kFew))
+          doubtful.insert(distance);
+      }
+    }
+    std::int64_t reach = run_through(lost);
+    if (const std::int64_t most = run_through(doubtful); most > reach) {
+      table.refuse(fmt::format("`where` leaves out {} {} this line. Give `first` and `sent`, with "
+                               "them if they were lost, and without if they are another stream's",
+                               counted(most, "packet"), direction > 0 ? "after" : "before"),
+                   end - (direction > 0));
+    }
     // Rows without a number stand for packets if there is one wherever a number is missing.
-    std::int64_t missing = 0;
-    for (std::size_t at = 1; at < numbers.size(); ++at)
-      missing += step(numbers[at - 1], numbers[at]) - 1;
+    const std::int64_t missing = std::ranges::max(places) - places.front() + 1 - std::ssize(places);
     if (reach == 0 && bare_inside > 2 && 10 * std::abs(bare_inside - missing) <= missing)
-      return bare_beyond;
-    if (reach == 0 || fills_a_gap) return reach;
-    table.refuse(fmt::format("`where` leaves out {} {} this line. Give `first` and `sent`, with "
-                             "them if they were lost",
-                             counted(reach, "packet"), direction > 0 ? "after" : "before"),
-                 direction > 0 ? table.rows.size() - 1 : 0);
+      reach = bare_beyond;
+    edge += direction * reach;
+    latest = origin + highest;
   }
 };
 
@@ -315,10 +350,10 @@ TraceFile read_sequence(const Table& table, std::size_t column, const TraceOptio
   const auto is_far = [&](std::size_t row) {
     return std::abs(count.step(number(0), number(row))) > kNear;
   };
-  auto origin = options.sent && is_far(1) ? number(1) : number(0);
+  auto origin = count.earliest(options.sent && is_far(1) ? number(1) : number(0));
   const std::optional<std::int64_t> lead = count.lost_at_join(origin);
   const bool has_first = options.first && !lead;
-  if (!options.sent && !options.first && !lead && is_far(1) &&
+  if (!options.sent && !options.first && !lead && origin == number(0) && is_far(1) &&
       (is_far(2) || table.rows.size() == 2))
     count.refuse_jump(number(0), 1);
   const std::int64_t ahead = has_first ? count.step(origin, *options.first) : 0;
@@ -328,13 +363,9 @@ TraceFile read_sequence(const Table& table, std::size_t column, const TraceOptio
   count.unwrap();
   count.take_turns_that_sent_covers();
   count.refuse_short_turns();
-  if (!options.sent) {
-    const std::int64_t beyond = count.left_out_beyond(column, 1);
-    count.highest += beyond;
-    count.latest += beyond;
-    if (!has_first && !lead)
-      count.lowest =
-          std::min(count.lowest, count.places.front() - count.left_out_beyond(column, -1));
+  if (!options.sent && !table.left_out.empty()) {
+    count.take_in_rows_left_out(column, 1);
+    if (!has_first && !lead) count.take_in_rows_left_out(column, -1);
   }
   // A count from 0 is believed where `sent` bears it out, which one that hides turns cannot.
   const std::int64_t turn = count.modulus(std::ranges::max(count.numbers));
@@ -383,7 +414,8 @@ TraceFile read_sequence(const Table& table, std::size_t column, const TraceOptio
                   .begins_count = !lead,
                   .lost_before = lost_before,
                   .lost_at_start = lost_at_start,
-                  .turn = turn};
+                  .turn = turn,
+                  .numbers = {1.0 * origin + count.lowest, 1.0 * count.latest}};
   for (const std::int64_t place : count.places) {
     if (lead.value_or(0) < 0 && place < first) trace.overlap.push_back(first - place);
     const auto packet = static_cast<std::uint64_t>(place - first);

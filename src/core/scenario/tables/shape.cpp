@@ -10,7 +10,7 @@ std::vector<std::size_t> Table::columns_of_values(std::size_t first) const {
   std::vector<std::int64_t> lead;
   for (const Row& row :
        std::span(rows).subspan(first, std::min(rows.size() - first, kSampleRows))) {
-    const bool is_odd = row.fields != headings.size() && row.fields != heading_fields_;
+    const bool is_odd = row.fields != headings.size() && row.fields != full_fields_;
     if (is_odd && !headings.empty()) continue;
     lead.resize(std::max<std::size_t>(lead.size(), row.cells));
     for (std::size_t at = 0; at < row.cells; ++at)
@@ -38,7 +38,7 @@ void Table::check_widths(std::size_t column, bool is_by_number) const {
   const bool first_stays = !takes_any_number || (column > 0 && numbers_its_rows());
   const auto fits = [&](const Row& row) {
     if (separator_ == ' ' || row.cells > width) return row.cells == width;
-    if (row.fields == width || row.fields == heading_fields_) return true;
+    if (row.fields == width || row.fields == full_fields_) return true;
     if (column == 0 && !takes_any_number) return true;
     // Then it is the headings that may be out of place.
     if (are_alike) return is_by_number;
@@ -51,6 +51,12 @@ void Table::check_widths(std::size_t column, bool is_by_number) const {
   };
   const auto odd = std::ranges::find_if_not(rows, fits);
   if (odd == rows.end()) return;
+  // Without headings, it may be the widest row that is wrong.
+  const auto like_it = std::ranges::count(rows, odd->fields, &Row::fields);
+  if (!is_headed() && 2 * like_it > std::ssize(rows)) {
+    const auto wide = std::ranges::max_element(rows, {}, &Row::cells);
+    refuse_line(wide->line, fmt::format("has {} cells, and most rows {}", width, odd->cells));
+  }
   const bool number_settles = are_alike && separator_ != ' ' && odd->cells <= width;
   std::string_view cure;
   if (number_settles) cure = ". Give each cell a heading, or the column by its number";
@@ -80,7 +86,7 @@ void Table::check_comments(std::size_t column) const {
     const auto is_in_place = [&](std::size_t at) { return at == 0 || !is_word(cells[at]); };
     // A spreadsheet fills a cell with marks if its number does not fit.
     const bool is_prose = mentions(text, "^#+ +[a-z]");
-    const bool is_row = cells.size() == 1 ? (heading_fields_ > 0 || line > rows.front().line) &&
+    const bool is_row = cells.size() == 1 ? (headings_at_ > 0 || line > rows.front().line) &&
                                                 mentions(text, "^###+$")
                                           : std::ranges::any_of(cells, is_value) && !is_prose;
     const bool has_its_value = !is_prose && column < cells.size() && is_value(cells[column]) &&
@@ -99,6 +105,24 @@ void Table::check_comments(std::size_t column) const {
         (std::ranges::any_of(names, is_heading) && line > rows.front().line))
       refuse_line(line, "gives the columns other headings. Give all rows the same columns");
   }
+}
+
+void Table::check_last_line(std::span<const std::size_t> columns) const {
+  if (rows.size() < 2 || rows.back().line != open_line) return;
+  const std::size_t last = rows.size() - 1;
+  const std::size_t column = rows.back().cells - 1;
+  if (std::ranges::count(columns, column) == 0) return;
+  const std::string_view own = cell(last, column);
+  const std::string_view above = cell(last - 1, column);
+  const auto fell_too = [&](std::size_t other) {
+    return other != column && 2 * value_of(cell(last, other)) < value_of(cell(last - 1, other));
+  };
+  if (own == "0" || above.size() <= own.size() || std::ranges::any_of(columns, fell_too) ||
+      2 * value_of(own) > value_of(above))
+    return;
+  refuse("has no line break, and may have been cut off in " + in_quotes(own) +
+             ". Remove the line, or if it is whole, end it with a line break",
+         last);
 }
 
 }  // namespace layercast::inline scenario

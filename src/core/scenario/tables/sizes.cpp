@@ -4,10 +4,8 @@
 
 #include "core/coding/plan.h"
 #include "core/scenario/tables/clock.h"
-#include "core/scenario/tables/cut_off.h"
 #include "core/scenario/tables/median.h"
 #include "core/scenario/tables/summaries.h"
-#include "core/scenario/tables/sums.h"
 #include "core/scenario/tables/table.h"
 #include "core/scenario/tables/written_times.h"
 
@@ -46,12 +44,12 @@ static void refuse_other_units(const Table& table, std::size_t column) {
     table.refuse("a title or heading gives kB or another unit; sizes are each layer's own bytes");
 }
 
-static double sum_of(const LayerSizes& row) { return std::accumulate(row.begin(), row.end(), 0.0); }
+static double sum_of(const std::vector<double>& all) { return std::reduce(all.begin(), all.end()); }
 
 // No list of words finds every unit, but sizes in thousands make a video of a few kbit/s. Such a
 // table must say "bytes", if it has any words of its own. Letters of a unit raise the bar.
 static void refuse_tiny_sizes(const Table& table, const std::vector<std::size_t>& layers,
-                              const std::vector<LayerSizes>& sizes, double segment_ms) {
+                              const std::vector<double>& bytes, double segment_ms) {
   constexpr double kLeastKbps = 4, kLeastKbpsBesideAUnit = 100;
   std::string words = in_words(table.remarks);
   for (const std::size_t column : layers) {
@@ -65,9 +63,7 @@ static void refuse_tiny_sizes(const Table& table, const std::vector<std::size_t>
     has_words |= mentions(line, "[a-z]");
     has_unit |= mentions(line, "[km]i?b(?!ps)|kilo|mega");
   }
-  double bytes = 0;
-  for (const LayerSizes& row : sizes) bytes += sum_of(row);
-  const double kbps = 8 * bytes / (segment_ms * sizes.size());
+  const double kbps = 8 * sum_of(bytes) / (segment_ms * bytes.size());
   if (!has_words || kbps == 0 || kbps >= (has_unit ? kLeastKbpsBesideAUnit : kLeastKbps)) return;
   table.refuse(fmt::format(
       "makes a video of only {:.2g} kbit/s, as sizes in kB or another unit would; sizes are each "
@@ -76,27 +72,22 @@ static void refuse_tiny_sizes(const Table& table, const std::vector<std::size_t>
 }
 
 // Whether the table gives a bitrate that the layers' sum is far above, as bytes are above kbit/s.
-static bool has_own_bitrate(const Table& table, const std::vector<LayerSizes>& sizes) {
+static bool has_own_bitrate(const Table& table, double bytes) {
   constexpr double kLeastBytesAKbps = 30;  // In a segment of a quarter of a second.
-  double bytes = 0;
-  for (const LayerSizes& row : sizes) bytes += sum_of(row);
   return std::ranges::any_of(table.unread, [&](std::size_t column) {
     // A heading that says more may give a unit of its own, or be another stream's.
     if (!mentions(table.label(column), R"(^\W*((total|video) )?bit ?rate\W*$)")) return false;
-    double rates = 0;
-    for (std::size_t row = 0; row < sizes.size(); ++row) rates += value_of(table.cell(row, column));
+    const double rates = sum_of(table.numbers(column));
     return rates > 0 && bytes > kLeastBytesAKbps * rates;
   });
 }
 
 // It may be another column's unit, if the layers' headings give their own, or that of a bitrate.
-static void refuse_column_of_units(const Table& table, const std::vector<std::string>& layers,
-                                   const std::vector<LayerSizes>& sizes) {
-  const auto is_in_bytes = [&](const std::string& name) {
-    return mentions(table.label(*table.find(name)), "byte");
-  };
+static void refuse_column_of_units(const Table& table, const std::vector<std::size_t>& layers,
+                                   double bytes) {
+  const auto is_in_bytes = [&](std::size_t at) { return mentions(table.label(at), "byte"); };
   if (std::ranges::all_of(layers, is_in_bytes)) return;
-  const bool has_bitrate = has_own_bitrate(table, sizes);
+  const bool has_bitrate = has_own_bitrate(table, bytes);
   for (const std::size_t column : table.unread) {
     const std::string_view unit = table.cell(0, column);
     if (!mentions(unit, R"(^(([km]i?|kilo|mega)b(ytes?|its?|ps)?|bits?|bps)(/s)?$)")) continue;
@@ -110,12 +101,9 @@ static void refuse_column_of_units(const Table& table, const std::vector<std::st
 
 // R gives the rows' names no heading, so that each heading stands one column too far left.
 static void refuse_row_numbers(const Table& table, std::size_t column) {
-  constexpr std::size_t kLeastRows = 4;
-  const double first = value_of(table.cell(0, column));
-  if (table.rows.size() < kLeastRows || !(first <= 1)) return;
-  for (std::size_t row = 1; row < table.rows.size(); ++row) {
-    if (value_of(table.cell(row, column)) != first + row) return;
-  }
+  constexpr int kLeastSteps = 3;
+  const auto ones = std::ranges::count(table.steps(column), 1);
+  if (ones < kLeastSteps || ones + 1 < std::ssize(table.rows) || table.whole(0, column) > 1) return;
   table.refuse(table.describe(column) +
                " numbers the rows, and is no layer. Give each column its heading");
 }
@@ -125,23 +113,10 @@ static bool is_headed_by_numbers(const Table& table) {
   constexpr double kLeastBytes = 60;
   if (table.rows.size() < 2 || !table.headings.back().empty()) return false;
   const double first = value_of(table.cell(0, 0));
-  double most = 0;
-  for (std::size_t column = 0; column < table.headings.size(); ++column) {
-    if (value_of(table.cell(0, column)) != first + column) return false;
-    most = std::max(most, value_of(table.cell(1, column)));
-  }
-  return first <= 1 && most > kLeastBytes;
-}
-
-// Such as the layers' heights. Some name is too high for a column's number.
-static bool has_names_in_first_row(const Table& table, const std::vector<std::string>& names) {
-  const auto is_cell = [&](const std::string& name) {
-    return std::ranges::any_of(table.unread,
-                               [&](std::size_t column) { return table.cell(0, column) == name; });
-  };
-  return table.rows.size() > 1 && table.headings.back().empty() &&
-         std::ranges::all_of(names, is_cell) &&
-         std::ranges::any_of(names, [&](const std::string& name) { return !table.find(name); });
+  const auto counts = [&](std::size_t at) { return value_of(table.cell(0, at)) == first + at; };
+  const auto is_size = [&](std::size_t at) { return value_of(table.cell(1, at)) > kLeastBytes; };
+  return first <= 1 && std::ranges::all_of(table.unread, counts) &&
+         std::ranges::any_of(table.unread, is_size);
 }
 
 static bool has_column_of_sums(const Table& table) {
@@ -155,28 +130,21 @@ static bool has_column_of_sums(const Table& table) {
          });
 }
 
-// Its steps, the least first. None unless it rises in every row.
-static std::vector<double> rising_steps(const Table& table, std::size_t column) {
-  std::vector<double> steps;
-  for (std::size_t row = 1; row < table.rows.size(); ++row) {
-    steps.push_back(value_of(table.cell(row, column)) - value_of(table.cell(row - 1, column)));
-    if (!(steps.back() > 0)) return {};
-  }
-  std::ranges::sort(steps);
-  return steps;
-}
-
 // However few the rows, times rise from 0, which no base layer does, or twice by the same step.
 // Where all columns do that, they are a made-up ramp.
 static bool begins_with_times(const Table& table) {
   constexpr double kJitter = 1.02;
+  const auto rises = [](double step) { return step > 0; };
   const auto steps_evenly = [&](std::size_t column) {
-    const std::vector<double> steps = rising_steps(table, column);
-    return std::ranges::adjacent_find(steps, [](double less, double more) {
-             return more <= kJitter * less;
-           }) != steps.end();
+    std::vector<double> steps = table.steps(column);
+    if (!std::ranges::all_of(steps, rises)) return false;
+    std::ranges::sort(steps);
+    const auto are_alike = [](double less, double more) { return more <= kJitter * less; };
+    return std::ranges::adjacent_find(steps, are_alike) != steps.end();
   };
-  if (std::ranges::count(table.unread, 0) == 0 || rising_steps(table, 0).empty()) return false;
+  if (std::ranges::count(table.unread, 0) == 0 || table.rows.size() < 2 ||
+      !std::ranges::all_of(table.steps(0), rises))
+    return false;
   return value_of(table.cell(0, 0)) == 0 ||
          (steps_evenly(0) && !std::ranges::all_of(table.unread, steps_evenly));
 }
@@ -189,8 +157,7 @@ static std::vector<std::string> names_of_layers(const Table& table) {
   std::vector<std::string> names;
   for (const std::size_t column : table.unread) {
     double peak = 0;
-    for (std::size_t row = 0; row < table.rows.size(); ++row)
-      peak = std::max(peak, value_of(table.cell(row, column)));
+    for (const double number : table.numbers(column)) peak = std::max(peak, number);
     // Flags and frame rates stay small, and times rise.
     const bool is_other = (peak > 0 && peak <= kMostFrames) || table.rises(column, kReordering);
     const bool is_bare = table.headings[column].empty() && !is_doubtful &&
@@ -219,16 +186,13 @@ static bool are_round(const LayerSizes& row) {
 }
 
 // Without the segments' numbers, the rest must show that each row is one segment.
-static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>& sizes) {
-  const std::string if_sound(kIfSegments);
+static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>& sizes,
+                              const std::vector<double>& bytes) {
   std::vector<std::vector<std::int64_t>> values;
-  std::vector<double> bytes(sizes.size());
-  for (const LayerSizes& row : sizes) {
-    bytes[values.size()] = sum_of(row);
-    values.emplace_back(row.begin(), row.end());
-  }
+  values.reserve(sizes.size());
+  for (const LayerSizes& row : sizes) values.emplace_back(row.begin(), row.end());
   if (const auto sums = rows_of_sums(values, 0); !sums.empty())
-    table.refuse("sums up the others; remove it. " + if_sound, sums.front());
+    table.refuse("sums up the others; remove it. " + kIfSegments, sums.front());
 
   const double usual = std::max(median(bytes), 1.0);
   constexpr double kFarBelow = 20, kAbove = 1.5;
@@ -241,13 +205,40 @@ static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>&
   const bool names_bitrates = sizes.size() > 1 && are_round(sizes[0]) && !are_round(sizes[1]) &&
                               bytes.front() > kAbove * usual;
   if (table.headings.back().empty() && (is_far_below || names_pictures || names_bitrates)) {
-    table.refuse("may be headings; if so, name them in `columns`, in quotes. " + if_sound, 0);
+    table.refuse("may be headings; if so, name them in `columns`, in quotes. " + kIfSegments, 0);
   }
 
   for (const std::size_t column : table.unread) {
     if (const std::optional<std::size_t> row = row_of_a_summary(table, column))
-      table.refuse("is a summary; remove it. " + if_sound, row);
+      table.refuse("is a summary; remove it. " + kIfSegments, row);
   }
+}
+
+// A frame's type shows in a column, and key frames tower over the rest at a fixed distance. Under
+// the manual's own headings, those are peaks.
+static void refuse_frames(const Table& table, std::size_t base, const std::vector<double>& bytes) {
+  constexpr double kKeyFrame = 3;
+  constexpr std::size_t kLeastApart = 8;
+  std::vector<double> apart;
+  const double usual = median(bytes);
+  for (std::size_t row = 0, last = 0; row + 1 < bytes.size(); ++row) {
+    if (bytes[row] > kKeyFrame * std::max(usual, bytes[row + 1]) && row > 0)
+      apart.push_back(row - std::exchange(last, row));
+  }
+  const double distance = median(apart);
+  const auto even = std::ranges::count(apart, distance);
+  const auto tells_frames = [&](std::size_t column) {
+    constexpr auto kFrame = R"(^(frame|pic(ture)?) ?(no|nr|num(ber)?|id|idx|index)?\W*$)";
+    const auto cells = table.tally(column, kLeastApart);
+    const auto is_type = [](auto cell) { return mentions(cell.first, "^([ipb]|idr|[k_]_+)$"); };
+    return (cells.size() > 1 && std::ranges::all_of(cells, is_type)) ||
+           (mentions(table.label(column), kFrame) && median(table.steps(column)) == 1);
+  };
+  const bool has_beat = distance >= kLeastApart && even > 2 && 2 * even > std::ssize(apart);
+  if ((has_beat && table.find("layer1") != base) ||
+      std::ranges::any_of(table.unread, tells_frames) ||
+      mentions(table.label(base), "^(pkt|packet|frame) (size|bytes|len)"))
+    table.refuse("looks like a list of frames. Sum them up, to one row a segment. " + kIfSegments);
 }
 
 // How long each row lasts, if the column says so by itself, or as the end to another's start.
@@ -279,13 +270,7 @@ static std::vector<double> durations_in(const Table& table, std::size_t column) 
   if (!is_end && !is_named && is_clock) return {};
   std::erase_if(lengths, [](double length) { return !(length > 0); });
   // Those of a range of bytes differ from row to row.
-  if (is_end && !lengths.empty() &&
-      2 * std::ranges::count_if(lengths,
-                                [usual = median(lengths)](double length) {
-                                  return std::abs(length - usual) <= usual / 100;
-                                }) <=
-          std::ssize(lengths))
-    return {};
+  if (is_end && median(lengths, 0.75) > 1.02 * median(lengths, 0.25)) return {};
   return lengths;
 }
 
@@ -309,32 +294,25 @@ static void refuse_other_durations(const Table& table, std::size_t column, doubl
   }
 }
 
-static void refuse_other_times(const Table& table, const std::vector<LayerSizes>& sizes,
+static void refuse_other_times(const Table& table, const std::vector<double>& bytes,
                                double segment_ms) {
-  const std::string if_sound(kIfSegments);
-  std::vector<PlacedRow> rows(sizes.size());
-  for (std::size_t row = 0; row < sizes.size(); ++row)
-    rows[row] = {1.0 * row, sum_of(sizes[row]) == 0};
+  std::vector<PlacedRow> rows;
+  rows.reserve(bytes.size());
+  for (const double size : bytes) rows.push_back({1.0 * rows.size(), size == 0});
   const std::optional<RowClock> clock = read_clock(
       table, rows, rows.size(), {.format = TraceFormat::kSegments, .interval_ms = segment_ms});
-  if (!clock) return;
-  for (const SkippedRows& skip : clock->skipped) {
-    table.refuse(
-        describe_skip(table, *clock, skip) + ". Give one row a segment, in order. " + if_sound,
-        skip.row);
-  }
-  if (!clock->is_time && clock->pause >= 2) {
-    table.refuse(
-        table.describe(clock->column) +
-        " has several rows for each value. Give one row a segment, and a column to each layer. " +
-        if_sound);
-  }
+  if (!clock || (clock->skipped.empty() && (clock->is_time || clock->pause < 2))) return;
+  const std::string cure =
+      ". Give one row a segment, in order, and a column to each layer. " + kIfSegments;
+  for (const SkippedRows& skip : clock->skipped)
+    table.refuse(describe_skip(table, *clock, skip) + cure, skip.row);
+  table.refuse(table.describe(clock->column) + " has several rows for each value" + cure);
 }
 
 std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std::string> names,
                                          double segment_ms) {
   Table table(file, names.empty() ? std::vector<std::string>{"layer1"} : names);
-  if (is_headed_by_numbers(table) || has_names_in_first_row(table, names)) table.raise_first_row();
+  if (is_headed_by_numbers(table)) table.raise_first_row();
   const std::size_t rows = table.rows.size();
   if (rows == 0) table.refuse("has no row of numbers");
   table.check_limit(rows, kMaxSizeRows, "row");
@@ -342,11 +320,8 @@ std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std:
   const std::size_t index = table.find("segment").value_or(0);
   const double first = value_of(table.cell(0, index));
   const bool counts = first <= 1 && value_of(table.cell(1 % rows, 0)) == first + 1;
-  std::size_t named = 0;  // Segments may have names instead.
-  for (std::size_t row = 0; row < rows; ++row) {
-    const std::string_view cell = table.cell(row, index);
-    named += !cell.empty() && !is_value(cell) && !is_broken_value(cell);
-  }
+  const auto has_name = [&](const Table::Row& row) { return is_word(table.cell(row, index)); };
+  const std::size_t named = std::ranges::count_if(table.rows, has_name);  // In place of a number.
   const bool numbered =
       table.find("segment") ? first >= 0 || 2 * named <= rows : counts && table.headings[0].empty();
   if (numbered) std::erase(table.unread, index);
@@ -366,23 +341,26 @@ std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std:
 
   std::vector<LayerSizes> sizes(rows);
   std::vector<std::size_t> layers;
+  std::vector<double> bytes(rows);
   for (const std::string& name : names) {
     const std::size_t column = layers.emplace_back(table.read_once(name));
     refuse_other_units(table, column);
     refuse_row_numbers(table, column);
     for (std::size_t row = 0; row < rows; ++row) {
       table.check_limit(table.whole(row, column), UINT32_MAX, "byte");
-      sizes[row].emplace_back(table.whole(row, column));
+      bytes[row] += sizes[row].emplace_back(table.whole(row, column));
     }
   }
-  table.check_limit(table.unread.size(), kMaxTableColumns, "column");
-  refuse_cut_number(table, layers);
-  refuse_column_of_units(table, names, sizes);
-  if (!numbered) refuse_other_rows(table, sizes);
+  table.check_last_line(layers);
+  refuse_column_of_units(table, layers, sum_of(bytes));
+  if (!numbered) refuse_other_rows(table, sizes, bytes);
   for (const std::size_t column : table.unread) refuse_other_durations(table, column, segment_ms);
   // A data frame numbers its rows whatever they are.
-  if (!numbered || !table.find("segment")) refuse_other_times(table, sizes, segment_ms);
-  refuse_tiny_sizes(table, layers, sizes, segment_ms);
+  if (!numbered || !table.find("segment")) refuse_other_times(table, bytes, segment_ms);
+  constexpr double kLongestFrameMs = 100;
+  if (!table.find("segment") && segment_ms > kLongestFrameMs)
+    refuse_frames(table, layers[0], bytes);
+  refuse_tiny_sizes(table, layers, bytes, segment_ms);
   table.note(counted(rows, "segment") + " of " + counted(names.size(), "layer"));
   if (!table.unread.empty()) table.note("not reading" + table.survey());
   return sizes;

@@ -1,8 +1,11 @@
-#include "core/scenario/tables/slow_pace.h"
-
+// Video is not sent evenly. Between two key frames, an outage takes fewer packets than its share of
+// a row of counts. So lost packets last as long as they would at the sender's slow pace.
 #include <algorithm>
 #include <cmath>
 #include <span>
+
+#include "core/scenario/tables/late_counts.h"
+#include "core/scenario/tables/median.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -23,9 +26,7 @@ double lower_quartile(Rows rows, double (*figure)(const TimedCounts*)) {
   if (rows.size() < kFewest) return 0;
   std::vector<double> values(rows.size());
   std::ranges::transform(rows, values.begin(), figure);
-  const auto quartile = values.begin() + (std::ssize(values) - 1) / 4;
-  std::ranges::nth_element(values, quartile);
-  return *quartile;
+  return median(values, 0.25);
 }
 
 // What a row holds beyond the quiet rows on both sides may be one key frame.
@@ -54,22 +55,12 @@ void stretch_to_slow_pace(std::vector<TimedCounts>& rows) {
   }
 }
 
-double mean_rate(const std::vector<TimedCounts>& rows) {
-  double packets = 0, length = 0;
-  for (const TimedCounts& row : rows) {
-    packets += row.sent;
-    length += row.length;
-  }
-  return packets / length;
-}
-
 }  // namespace
 
-void time_losses(std::vector<TimedCounts>& rows, bool are_timed, const Table& table,
+void time_losses(std::vector<TimedCounts>& rows, double mean, bool are_timed, const Table& table,
                  const TraceOptions& options) {
   stretch_to_slow_pace(rows);
   if (options.even_rows) return;
-  const double mean = mean_rate(rows);
   for (TimedCounts& row : rows) {
     if (row.lost == 0) continue;
     const bool may_be_longer = !are_timed && differ(mean * row.length, row.sent);

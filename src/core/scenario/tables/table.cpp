@@ -11,6 +11,7 @@
 namespace layercast::inline scenario {
 
 constexpr std::size_t kSampleBytes = 1 << 16, kRowsShown = 4, kFewValues = 8;
+constexpr auto kTime = R"(^[\d/. t_-]*\d\d[:.]\d\d[\d:.,+ apmz-]*$)";  // It begins a row of values.
 
 double value_of(std::string_view cell) {
   std::string text = lower_case(cell);
@@ -26,10 +27,23 @@ bool mentions(std::string_view text, const char* pattern) {
   return std::regex_search(lower_case(text.substr(0, 4096)), expression);
 }
 
+// A logger may pad its cells with zero bytes. Any others stand for lost rows, or in no text at all.
+std::string Table::without_padding(std::string_view text) const {
+  std::string plain;
+  for (std::size_t zero = 0; (zero = text.find('\0')) != text.npos;) {
+    plain += text.substr(0, zero);
+    text.remove_prefix(std::min(text.find_first_not_of('\0', zero), text.size()));
+    if (zero > 1 && !plain.ends_with('\n') && text.find_first_of(",;\t| \r\n") == 0) continue;
+    refuse_line(std::ranges::count(plain, '\n') + 1,
+                "has a zero byte, so the file is damaged, UTF-16 or no text. Save it in UTF-8");
+  }
+  return plain.append(text);
+}
+
 Table::Table(const TableFile& source, std::span<const std::string> names)
     : file(source.name), notes(source.notes) {
   std::string_view text = source.text;
-  if (text.find('\0') != text.npos) refuse("is UTF-16 or not text at all; save it as CSV in UTF-8");
+  if (text.find('\0') != text.npos) text = unpadded_ = without_padding(text);
   text = without_byte_order_mark(text);
   const std::size_t last = text.find_last_not_of(" \r\n");
   if (text.starts_with('[') && text.find(']') == last) text = text.substr(1, last - 1);
@@ -44,6 +58,13 @@ Table::Table(const TableFile& source, std::span<const std::string> names)
   if (!split(text, choose_separator(text.substr(0, kSampleBytes))))
     refuse("has a stray quote; remove it, or double it inside a quoted cell", rows.size() - 1);
   take_headings();
+  // Numbers may be headings, such as the layers' heights. Then some name is no column's number.
+  const auto is_first_cell = [&](const std::string& name) {
+    return std::ranges::any_of(unread, [&](auto at) { return is_same_name(cell(0, at), name); });
+  };
+  if (rows.size() > 1 && !is_headed() && std::ranges::all_of(names, is_first_cell) &&
+      std::ranges::any_of(names, [&](const std::string& name) { return !find(name); }))
+    raise_first_row();
   for (std::size_t row = 0; row < std::min(rows.size(), kSampleRows); ++row) {
     for (std::size_t column = 0; column < rows[row].cells; ++column) {
       const std::string_view number = cell(row, column);
@@ -202,7 +223,7 @@ bool Table::holds_units(std::size_t row, bool is_under_headings) const {
   for (std::size_t column = 0; column < std::min<std::size_t>(rows[row].cells, kMaxTableColumns);
        ++column) {
     const std::string_view text = cell(row, column);
-    if (is_value(text)) return false;
+    if (is_value(text) || mentions(text, kTime)) return false;
     const bool fits = is_unit(text);
     // Dashes stand for no unit, but a lone one for no value.
     any |= fits && !text.empty() && (!is_broken_value(text) || (text == "-" && column > 0));
@@ -248,7 +269,8 @@ void Table::take_headings() {
     // Under the headings come only their units, or a remark.
     first = top + 1;
     const bool is_remark = first < rows.size() && width > 1 && rows[first].cells == 1 &&
-                           !is_value(cell(first, 0)) && !is_broken(first);
+                           !is_value(cell(first, 0)) && !mentions(cell(first, 0), kTime) &&
+                           !is_broken(first);
     first += first < rows.size() && (is_remark || holds_units(first, true));
   } else {
     // No title or heading is the same as the row above it.
@@ -271,9 +293,10 @@ void Table::take_headings() {
     if (!headed || (row != top && (row < top || !has_units)))
       remarks.append(cell(row, 0, kMaxTableColumns)) += '\n';
   }
+  const auto widest = std::ranges::find(rows.begin() + first, rows.end(), width, &Row::cells);
+  if (headed || widest != rows.end()) full_fields_ = headed ? rows[top].fields : widest->fields;
   if (headed) {
     headings_at_ = rows[top].line;
-    heading_fields_ = rows[top].fields;
     std::erase_if(comments_, [&](const auto& comment) { return comment.first < rows[top].line; });
   }
   if (!is_named && first < rows.size())
@@ -363,12 +386,38 @@ std::int64_t Table::whole(std::size_t row, std::size_t column, bool may_be_negat
   refuse(describe(column) + kind + in_quotes(text), row);
 }
 
+std::vector<double> Table::numbers(std::size_t column) const {
+  std::vector<double> numbers;
+  for (const Row& row : rows) numbers.push_back(value_of(cell(row, column)));
+  return numbers;
+}
+
+std::vector<double> Table::steps(std::size_t column, std::size_t lag) const {
+  std::vector<double> steps = numbers(column);
+  for (std::size_t row = lag; row < steps.size(); ++row)
+    steps[row - lag] = steps[row] - steps[row - lag];
+  steps.resize(steps.size() - std::min(lag, steps.size()));
+  return steps;
+}
+
+std::map<std::string_view, std::size_t> Table::tally(std::size_t column, std::size_t most) const {
+  std::map<std::string_view, std::size_t> counts;
+  for (std::size_t row = 0; row < rows.size() && counts.size() <= most; ++row)
+    ++counts[cell(row, column)];
+  return counts;
+}
+
+double Table::turns(std::size_t column, std::size_t lag) const {
+  double turns = 0;
+  for (std::size_t row = lag; row < rows.size(); ++row)
+    turns +=
+        cell(row, column) == cell(row - lag, column) && cell(row, column) != cell(row - 1, column);
+  return turns / rows.size();
+}
+
 bool Table::rises(std::size_t column, std::size_t lag) const {
   std::int64_t lead = 0;
-  for (std::size_t row = lag; row < rows.size(); ++row) {
-    const double step = value_of(cell(row, column)) - value_of(cell(row - lag, column));
-    lead += (step > 0) - 4 * (step < 0);
-  }
+  for (const double step : steps(column, lag)) lead += (step > 0) - 4 * (step < 0);
   return lead > 1;
 }
 
@@ -386,13 +435,17 @@ std::string Table::name_of(std::size_t column) const {
   return find(number) == column ? number : by_number(number);
 }
 
+std::string Table::key_of(std::size_t column) const {
+  return name_of(column).starts_with('#') ? in_quotes(name_of(column)) : name_of(column);
+}
+
 std::string Table::label(std::size_t column) const {
   return in_words(headings[column] + " " + units_[column]);
 }
 
-bool Table::repeats_heading_or_unit(std::size_t row, std::size_t column) const {
+bool Table::repeats_heading_or_unit(const Row& row, std::size_t column) const {
   const std::string_view text = cell(row, column);
-  return !text.empty() && !is_value(text) && (text == headings[column] || text == units_[column]);
+  return (text == headings[column] || text == units_[column]) && is_word(text);
 }
 
 std::size_t Table::read_once(std::string_view name) {
@@ -405,7 +458,7 @@ std::size_t Table::read_once(std::string_view name) {
 
 std::size_t Table::read(std::string_view name) {
   const std::optional<std::size_t> column = find(name);
-  if (!column && !is_value(name) && std::ranges::all_of(headings, &std::string::empty) &&
+  if (!column && !is_value(name) && !is_headed() &&
       lower_case(remarks).find(lower_case(name)) != std::string::npos)
     ask(in_quotes(name) + " stands in a row that has not one cell for each column",
         "Give its number.");
@@ -417,6 +470,7 @@ std::size_t Table::read(std::string_view name) {
     check_comments(*column);
   }
   std::erase(unread, *column);
+  check_limit(unread.size(), kMaxTableColumns, "column");
   return *column;
 }
 
@@ -429,9 +483,7 @@ std::string Table::survey() const {
   check_limit(unread.size(), kMaxTableColumns, "column");
   std::string text;
   for (const std::size_t column : unread) {
-    std::map<std::string_view, std::size_t> values;
-    for (std::size_t row = 0; row < rows.size() && values.size() <= kFewValues; ++row)
-      ++values[cell(row, column)];
+    auto values = tally(column, kFewValues);
     if (values.size() > kFewValues) values.clear();
     text += "\n  " + describe(column);
     for (const auto& [value, count] : values)

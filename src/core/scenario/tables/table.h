@@ -3,6 +3,7 @@
 
 #include <fmt/ranges.h>
 
+#include <cmath>
 #include <map>
 #include <utility>
 
@@ -41,6 +42,7 @@ struct Table {
   // A row or comment that has one of the `names` holds the headings. The text must outlive it.
   Table(const TableFile& source, std::span<const std::string> names);
 
+  bool is_headed() const { return !std::ranges::all_of(headings, &std::string::empty); }
   // Makes headings of the first row of values.
   void raise_first_row();
   // Makes one column of all cells, row by row. Empty ones at a row's end, or in rows of their own,
@@ -50,6 +52,13 @@ struct Table {
   std::string_view cell(std::size_t row, std::size_t column, std::size_t most = 1) const;
   std::string_view cell(const Row& row, std::size_t column, std::size_t most = 1) const;
   std::int64_t whole(std::size_t row, std::size_t column, bool may_be_negative = false) const;
+  std::vector<double> numbers(std::size_t column) const;  // By value_of().
+  // For each row that has one `lag` rows before it, by how much it is above that.
+  std::vector<double> steps(std::size_t column, std::size_t lag = 1) const;
+  // How many rows have each cell. It gives up at the first beyond the `most`.
+  std::map<std::string_view, std::size_t> tally(std::size_t column, std::size_t most = -1) const;
+  // The share of rows that have the cell of `lag` rows before, and not that of the row before.
+  double turns(std::size_t column, std::size_t lag) const;
   // Whether it rises over four times as often as it falls, from `lag` rows before.
   bool rises(std::size_t column, std::size_t lag = 1) const;
   // By heading, in any case and spacing, or else by number from 1. read() takes it out of `unread`.
@@ -59,12 +68,17 @@ struct Table {
   std::size_t read_once(std::string_view name);
   // What find() takes for it.
   std::string name_of(std::size_t column) const;
+  std::string key_of(std::size_t column) const;  // The same in TOML.
   // The words of its heading, and of its cell in the row of units.
   std::string label(std::size_t column) const;
   // As joined logs do.
-  bool repeats_heading_or_unit(std::size_t row, std::size_t column) const;
+  bool repeats_heading_or_unit(const Row& row, std::size_t column) const;
   // Whether a title or comment has a cell for each column, as headings would.
   bool may_hide_headings() const;
+
+  // A program that was stopped may have written only the first digits of its last number. So a last
+  // line without a line break is refused, if its last cell alone among these columns fell far.
+  void check_last_line(std::span<const std::size_t> columns) const;
 
   std::string describe(std::size_t column) const;
   std::string survey() const;  // The unread columns, each with its values if they are few.
@@ -90,6 +104,7 @@ struct Table {
   static constexpr std::size_t kSampleRows = 1000;
 
   [[noreturn]] void refuse_line(std::uint32_t line, const std::string& cause) const;
+  std::string without_padding(std::string_view text) const;
   char choose_separator(std::string_view sample);
   bool split(std::string_view text, char separator);
   bool is_like_the_next(std::size_t row) const;
@@ -107,9 +122,10 @@ struct Table {
   void check_titles(std::size_t column) const;
   void check_comments(std::size_t column) const;
 
+  std::string unpadded_;
   std::string_view text_;
-  std::uint32_t headings_at_ = 0;  // Their line.
-  std::uint32_t heading_fields_ = 0;
+  std::uint32_t headings_at_ = 0;     // Their line.
+  std::uint32_t full_fields_ = 0;     // Of the headings, or else of the widest row.
   std::vector<Row> doubtful_titles_;  // Above headings that the user did not name.
   std::vector<std::pair<std::uint32_t, std::string>> comments_;  // Below the headings, by line.
   std::optional<HeadingLine> heading_line_;
@@ -125,7 +141,7 @@ struct Table {
 std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std::string> names,
                                          double segment_ms);
 
-inline constexpr std::string_view kIfSegments =
+inline const std::string kIfSegments =
     R"(If each row is one segment, number them in a column "segment")";
 
 // The last is no trace's. A table of sizes is held against its clock as they are.
@@ -181,6 +197,11 @@ struct TraceOptions {
   bool scatters_losses = false;  // Of counts: evenly over their row, and not as one outage.
 };
 
+// The first and last value of a file's clock or numbers, and the step of one interval.
+struct Stretch {
+  double first = NAN, last = NAN, step = 1;
+};
+
 struct TraceFile {
   std::vector<std::uint8_t> lost;  // The replay: 1 for each packet lost. Never empty.
   std::string column;              // What was read, in words.
@@ -198,10 +219,14 @@ struct TraceFile {
   // Of the previous piece's `beyond`, those that it shows to have been lost where the count began.
   std::int64_t lost_at_start = 0;
   std::int64_t turn = 0;  // After so many packets, its sequence numbers come round.
+  Stretch times, numbers;
 };
 
 TraceFile read_trace_table(const TableFile& file, const TraceOptions& options);
 TraceFile read_sequence(const Table& table, std::size_t column, const TraceOptions& options);
 TraceFile read_counts(Table& table, const TraceOptions& options);
+// Adds the packets that have no row, as `empty` and `skips` say, and gives each the time that the
+// table's clock shows. Refuses the table where it needs one of those keys.
+void replay_by_time(const Table& table, const TraceOptions& options, TraceFile& trace);
 
 }  // namespace layercast::inline scenario

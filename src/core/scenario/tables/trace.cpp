@@ -3,30 +3,10 @@
 
 #include "core/scenario/tables/left_out.h"
 #include "core/scenario/tables/marks.h"
-#include "core/scenario/tables/packet_times.h"
 #include "core/scenario/tables/summaries.h"
 #include "core/scenario/tables/table.h"
 
 namespace layercast::inline scenario {
-
-// A value that begins with "!" keeps the rows without it.
-static void keep_rows(Table& table, std::size_t column, const std::string& value,
-                      bool may_keep_none = false) {
-  const bool wanted = !value.starts_with('!');
-  const std::string word = lower_case(value.substr(wanted ? 0 : 1));
-  std::vector<Table::Row> kept;
-  for (std::size_t row = 0; row < table.rows.size(); ++row) {
-    const bool is_kept = (lower_case(table.cell(row, column)) == word) == wanted;
-    (is_kept ? kept : table.left_out).push_back(table.rows[row]);
-  }
-  if (kept.empty() && !may_keep_none) {
-    table.unread = {column};
-    table.ask("no row is left by " + table.describe(column), "Check `where`.");
-  }
-  if (const std::size_t others = table.rows.size() - kept.size())
-    table.note("leaving out " + counted(others, "row") + " by " + table.describe(column));
-  table.rows = std::move(kept);
-}
 
 static std::size_t read_column(Table& table, const TraceOptions& options, bool has_flags) {
   const bool is_packed = has_flags && mentions(table.cell(0, 0, 2), R"(^[01]{4,}\|[01]{4})");
@@ -43,29 +23,10 @@ static std::size_t read_column(Table& table, const TraceOptions& options, bool h
             "\nIf only some rows belong, add where = { HEADING = \"VALUE\" } (--where) too.");
 }
 
-// Only its words tell a list of the lost packets from one of those that arrived.
-static void refuse_list_of_losses(const Table& table, std::size_t column) {
-  // A title above a lone column passes for its heading, and may well count the lost.
-  const std::string label = table.label(column);
-  if (mentions(label, R"(\b(los[st]|miss(ing|ed)|drop(ped)?|nack)(seq|\b))") &&
-      !mentions(label, R"(\d|(\S+\s+){3}\S)")) {
-    table.refuse(
-        table.describe(column) +
-        " says the opposite of the format; list what arrived. If that is a title, remove it");
-  }
-  if (table.headings.size() == 1 && table.headings[0].empty() &&
-      mentions(
-          in_words(table.remarks),
-          R"((^|\n)[# ]*(lost|miss(ing|ed)|dropped) ?(seq[a-z]*|packets|pkts)( numbers)?:? *\n$)")) {
-    table.refuse(
-        "its comment says the opposite of the format; list what arrived, or else remove it");
-  }
-}
-
 // Nothing if its words name both fates or neither, or are a sentence.
 static std::optional<bool> says_that_one_is_lost(const std::string& label) {
   const bool bad =
-      mentions(label, R"(\b(los[st]|miss(ing|ed)?|drop(ped)?|nack|err(or)?|fail(ed)?)\b)");
+      mentions(label, R"(\b(los[st]|miss(ing|ed)?|drop(ped)?|nack|err(or)?|fail(ed)?)(seq|\b))");
   const bool good =
       mentions(label, R"(\b(received|rcvd|arrived|delivered|decoded|ok|success|ack)\b)");
   if (bad == good || mentions(label, R"(\d|(\S+\s+){3}\S)")) return std::nullopt;
@@ -75,28 +36,30 @@ static std::optional<bool> says_that_one_is_lost(const std::string& label) {
   return bad;
 }
 
-// Its figure may pass for a flag or a sequence number.
-static void refuse_summary(const Table& table) {
-  if (std::ranges::count(table.unread, 0) == 0 || is_value(table.cell(table.rows.back(), 0)))
-    return;
-  const std::optional<std::size_t> row = row_of_a_summary(table, 0);
-  const auto has_its_word = [&](const Table::Row& other) {
-    return table.cell(other, 0) == table.cell(*row, 0);
-  };
-  if (row && std::ranges::count_if(table.rows, has_its_word) == 1)
-    table.refuse("looks like a summary; remove it, or use `where`", row);
-}
-
 static TraceFile read_packets(Table& table, const TraceOptions& options) {
   const bool has_flags = options.format != TraceFormat::kReceivedSeq;
   const std::size_t column = read_column(table, options, has_flags);
-  if (!has_flags) refuse_list_of_losses(table, column);
-  if (!has_flags) keep_rows(table, column, "!");
-  refuse_summary(table);
-  if (!has_flags) return read_sequence(table, column, options);
   const bool one_is_lost = options.format == TraceFormat::kOneIsLost;
-  if (says_that_one_is_lost(table.label(column)) == !one_is_lost)
-    table.refuse(table.describe(column) + " says the opposite of the format; use the other");
+  // Only its words tell a list of the lost packets from one of those that arrived.
+  const bool is_bare = !has_flags && table.headings.size() == 1 && !table.is_headed();
+  std::string label = table.label(column);
+  for (std::string_view rest = table.remarks; is_bare && !rest.empty();) {
+    label = in_words(take_line(rest).substr(1));
+    if (!mentions(label, "seq|packets|pkts")) label.clear();
+  }
+  if (says_that_one_is_lost(label) == !one_is_lost) {
+    table.refuse(
+        table.describe(column) + " says the opposite of the format; " +
+        (has_flags ? "use the other" : "list what arrived. If that is a title, remove it"));
+  }
+  if (!has_flags) keep_rows(table, column, "!");
+  // Its figure may pass for a flag or a sequence number.
+  if (std::ranges::count(table.unread, 0) > 0 && is_word(table.cell(table.rows.back(), 0))) {
+    const std::optional<std::size_t> row = row_of_a_summary(table, 0);
+    if (row && table.tally(0)[table.cell(*row, 0)] == 1)
+      table.refuse("looks like a summary; remove it, or use `where`", row);
+  }
+  if (!has_flags) return read_sequence(table, column, options);
   TraceFile trace{.column = table.describe(column)};
   std::vector<std::uint8_t>& lost = trace.lost;
   bool is_packed = false;
@@ -131,34 +94,10 @@ static TraceFile read_packets(Table& table, const TraceOptions& options) {
     return (flag == 1) == one_is_lost ? RowFate::kLost : RowFate::kArrived;
   });
   if (is_packed) trace.packets.clear();  // No row is a packet.
+  std::vector<bool> arrived;
+  for (const Range own : trace.packets) arrived.push_back(!own.empty() && lost[own.begin] == 0);
+  for (const std::size_t other : table.unread) refuse_marks(table, other, arrived, options.format);
   return trace;
-}
-
-// Applies `where`, and gives the columns that still have something to tell: those whose rows it
-// only thinned out. Leaving one mark out does not make the others arrivals.
-static std::vector<std::size_t> select_rows(Table& table, const TraceOptions& options) {
-  std::vector<std::size_t> thinned;
-  std::vector<std::size_t> vouched_for;
-  for (const auto& [name, value] : options.where) {
-    const std::size_t column = table.read(name);
-    keep_rows(table, column, value, options.may_keep_no_row);
-    (value.starts_with('!') && lower_case(value) != "!none" ? thinned : vouched_for)
-        .push_back(column);
-  }
-  std::erase_if(thinned,
-                [&](std::size_t column) { return std::ranges::count(vouched_for, column) > 0; });
-  return thinned;
-}
-
-// The headings that the user named, or else those that the format is known by.
-static std::vector<std::string> names_in(const TraceOptions& options) {
-  std::vector<std::string> names;
-  if (options.column) names.push_back(*options.column);
-  for (const auto& [count, name] : options.counts) names.push_back(name);
-  if (names.empty()) names = {"seq", "sent", "lost", "received"};
-  if (options.skips) names.push_back(*options.skips);
-  for (const auto& [name, value] : options.where) names.push_back(name);
-  return names;
 }
 
 static TraceFile all_lost(const Table& table, const TraceOptions& options) {
@@ -174,7 +113,7 @@ static TraceFile all_lost(const Table& table, const TraceOptions& options) {
 }
 
 TraceFile read_trace_table(const TableFile& file, const TraceOptions& options) {
-  Table table(file, names_in(options));
+  Table table(file, names_in(options, {"seq", "sent", "lost", "received"}));
   if (table.rows.empty()) return all_lost(table, options);
   std::vector<std::size_t> witnesses = select_rows(table, options);
   if (table.rows.empty() && !options.sent)
@@ -185,7 +124,6 @@ TraceFile read_trace_table(const TableFile& file, const TraceOptions& options) {
   if (options.skips) table.read(*options.skips);
   TraceFile trace = options.format == TraceFormat::kCounts ? read_counts(table, options)
                                                            : read_packets(table, options);
-  table.check_limit(table.unread.size(), kMaxTableColumns, "column");
   witnesses.insert(witnesses.end(), table.unread.begin(), table.unread.end());
   if (options.format == TraceFormat::kReceivedSeq && options.column != "*") {
     for (const std::size_t column : witnesses) refuse_marks(table, column, trace.lost);
@@ -193,6 +131,7 @@ TraceFile read_trace_table(const TableFile& file, const TraceOptions& options) {
   if (options.format != TraceFormat::kCounts) replay_by_time(table, options, trace);
   if (options.sent && options.sent != trace.counts.sent)
     table.refuse(fmt::format("has {} packets, but `sent` is {}", trace.counts.sent, *options.sent));
+  std::erase(table.unread, trace.join.clock);
   if (!table.unread.empty()) table.note("not reading" + table.survey());
   return trace;
 }

@@ -235,11 +235,10 @@ void unpack_times(std::span<const std::string_view> cells, WrittenTimes& times,
       }
     }
     if (across.empty() || within.size() < 3 * across.size()) continue;
-    std::ranges::sort(within);
     // A date before the time, or a zero, is no part of a plain number.
     const std::string_view sample = cells[across.begin()->second];
     const bool is_plainly_packed = mentions(sample, R"(^(0\d|(20)?\d\d[01]\d[0-3]\d{7}))");
-    if (across.begin()->first > 2 * within[(within.size() - 1) * 99 / 100] && !is_plainly_packed) {
+    if (across.begin()->first > 2 * median(within, 0.99) && !is_plainly_packed) {
       times.ambiguous = across.begin()->second;
       return;
     }
@@ -250,40 +249,29 @@ void unpack_times(std::span<const std::string_view> cells, WrittenTimes& times,
   }
 }
 
-// Of a counter with longer steps, if it falls from its top to its bottom. Equal walks in one file
-// do that too, but each begins at the bottom, and their length is no radio frame's cycle.
-std::optional<double> turn_in_long_steps(const std::vector<double>& values) {
-  std::vector<double> steps;
-  double deepest = 0;
-  for (std::size_t row = 1; row < values.size(); ++row) {
-    if (const double step = values[row] - values[row - 1]; step > 0) steps.push_back(step);
-    deepest = std::fmax(deepest, values[row - 1] - values[row]);
-  }
-  if (steps.empty() || deepest == 0) return std::nullopt;
-  const double step = median(steps), turn = deepest + step;
-  const auto is_outside = [&](double value) { return value < 0 || value > turn; };
-  if (step != std::round(step) || 4 * std::ranges::count(steps, step) < 3 * std::ssize(values) ||
-      std::ranges::any_of(values, is_outside))
-    return std::nullopt;
-  int exponent = 0;
-  const double odd_part = std::frexp(turn, &exponent);
-  const bool is_binary = odd_part == 0.5 || odd_part == 0.625;  // 2^n, or ten times that.
-  return is_binary || values.front() > step ? std::optional(turn) : std::nullopt;
-}
-
-// After what a counter may come round: a power of two, or its own range.
+// After what a counter may come round: a power of two, or its own range. Equal walks in one file
+// fall from top to bottom too, but each begins at the bottom, and its length is no radio's cycle.
 std::vector<double> turns_of_numbers(const std::vector<double>& values, bool may_wrap) {
   constexpr double kShortestWalk = 128;
-  double lowest = INFINITY, highest = 0;
-  std::size_t ones = 0, others = 0;
+  double lowest = INFINITY, highest = 0, deepest = 0;
+  std::vector<double> rises;
   for (std::size_t row = 0; row < values.size(); ++row) {
     lowest = std::fmin(lowest, values[row]);
     highest = std::fmax(highest, values[row]);
     const double step = row > 0 ? values[row] - values[row - 1] : 0;
-    if (step > 0) ++(step == 1 ? ones : others);
+    if (step > 0) rises.push_back(step);
+    deepest = std::fmax(deepest, -step);
   }
-  if (ones <= others || highest > 0x1p53)
-    return {0x1p16, 0x1p32, 0x1p33, turn_in_long_steps(values).value_or(0)};
+  if (2 * std::ranges::count(rises, 1) <= std::ssize(rises) || highest > 0x1p53) {
+    const double step = median(rises), turn = deepest + step;
+    const bool counts = step == std::round(step) && lowest >= 0 && highest <= turn &&
+                        4 * std::ranges::count(rises, step) >= 3 * std::ssize(values);
+    int exponent = 0;
+    const double odd_part = std::frexp(turn, &exponent);
+    const bool is_binary = odd_part == 0.5 || odd_part == 0.625;  // 2^n, or ten times that.
+    return {0x1p16, 0x1p32, 0x1p33,
+            counts && !rises.empty() && (is_binary || values.front() > step) ? turn : 0};
+  }
   const double range = highest - lowest + 1;
   const auto width = static_cast<double>(std::bit_ceil(static_cast<std::uint64_t>(highest) + 1));
   const bool may_be_walks = !may_wrap && range >= kShortestWalk && !(values.front() > lowest + 1);

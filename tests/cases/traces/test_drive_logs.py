@@ -1,0 +1,170 @@
+"""Seats from the log of a walk or a drive, as tools and people write them."""
+
+import csv
+import random
+from collections.abc import Iterable
+
+from cases.harness.case import TMP, write
+from cases.harness.tables import GROUP, ask, record, sum_up
+from cases.marks import case
+
+CELL = """carrier = { standard = "lte-broadcast", mhz = 10, subframes = 6, mcs = [0] }
+spread_ms = 0
+video.layer_kbps = [30]
+"""
+_draw = random.Random(1)
+SINR = [round(_draw.uniform(5, 25), 1) for _ in range(120)]
+DEAD = -80.0
+
+
+def seats(lines: Iterable[str], keys: str = "", column: str = '"SINR"') -> list[float] | str:
+    """The seats that are read, or the refusal."""
+    write("seats.csv", lines)
+    source = f'sinr_db = {{ file = "seats.csv", column = {column}{keys and ", "}{keys} }}'
+    scenario = write("s.toml", f"{CELL}{GROUP}fading = false\ncoverage = 0.5\n{source}\n")
+    answer = ask("plan", scenario, "--seats", TMP / "read.csv")
+    if answer["status"] == 2:
+        return str(answer["error"])
+    rows = csv.DictReader((TMP / "read.csv").read_text().splitlines())
+    return sorted(float(row["sinr_db"]) for row in rows)
+
+
+def reads(name: str, got: list[float] | str, right: Iterable[float]) -> None:
+    record(name, got == sorted(right), str(got)[:200])
+
+
+def refuses(name: str, got: list[float] | str, words: str) -> None:
+    record(name, isinstance(got, str) and words in got, str(got)[:200])
+
+
+def clock(second: int) -> str:
+    return f"09:{second // 60:02}:{second % 60:02}"
+
+
+@case("Y2")
+def test_places_without_service_are_seats() -> None:
+    served = [db for at, db in enumerate(SINR) if at % 5]
+
+    def walk(heading: str, up: str, down: str, none: str) -> list[str]:
+        rows = (f"{up};{db}" if at % 5 else f"{down};{none}" for at, db in enumerate(SINR))
+        return [f"Time;{heading};SINR", *(f"{clock(at)};{row}" for at, row in enumerate(rows))]
+
+    for form in (
+        ("State", "CONNECTED", "NO SERVICE", ""),
+        ("Zustand", "verbunden", "kein Netz", "-"),
+        ("状态", "已连接", "无服务", "N/A"),
+        ("Tech", "LTE", "GSM", "NaN"),
+        ("ServiceState", "0", "1", "null"),
+        ("RSRP", "-95", "", ""),
+        ("RSRP", "-95", "-140", ""),
+        ("État", "connecté", "aucun service", "0"),
+        ("State", "IN_SERVICE", "OUT_OF_SERVICE", "14.5"),
+    ):
+        refuses(str(form), seats(walk(*form)), 'empty = "lost"')
+        reads("  lost", seats(walk(*form), 'empty = "lost"'), served + [DEAD] * 24)
+    lines = walk("Operator", "Alpha", "", "")
+    reads("not measured", seats(lines, 'empty = "nothing"'), served)
+    picked = 'where = { Operator = "Alpha" }'
+    refuses("left out", seats(lines, picked), 'empty = "lost"')
+    reads("  lost", seats(lines, f'{picked}, empty = "lost"'), served + [DEAD] * 24)
+    reads("a low number", seats(walk("State", "UP", "NO SERVICE", "-30")), served + [-30] * 24)
+    reads("odd gaps", seats(walk("State", "UP", "UP", "")), served)
+
+    rows = [f"{clock(at)},{'' if 40 <= at < 70 else db}" for at, db in enumerate(SINR)]
+    refuses("a tunnel", seats(["Time,SINR", *rows]), 'empty = "lost"')
+    unwritten = seats(["Time,SINR", *rows[:40], *rows[70:]], 'skips = "Time"')
+    reads("no rows", unwritten, SINR[:40] + SINR[70:] + [DEAD] * 30)
+    sum_up()
+
+
+@case("Y3")
+def test_networks_and_cells_are_not_pooled() -> None:
+    def drive(heading: str, names: tuple[str, ...], order: str) -> list[str]:
+        rows = [(at, name) for at in range(len(SINR)) for name in names]
+        if order == "in blocks":
+            rows.sort(key=lambda row: row[1])
+        elif order == "as they come":
+            draw = random.Random(2)
+            rows.sort(key=lambda row: row[0] + draw.random())
+        lines = (f"{clock(at)},{name},{SINR[at] + 9 * names.index(name):.1f}" for at, name in rows)
+        return [f"Time,{heading},SINR", *lines]
+
+    carriers = "Alpha", "Beta", "Gamma"
+    for heading, names, order in (
+        ("Home Operator", carriers, "in turn"),
+        ("Netzbetreiber", carriers, "in blocks"),
+        ("Opérateur", carriers, "in blocks"),
+        ("运营商", carriers, "in turn"),
+        ("SIM", carriers, "as they come"),
+        ("modem", ("0", "1"), "in turn"),
+        ("MCC-MNC", ("26201", "26202"), "in blocks"),
+        ("PCI", ("17", "301", "44"), "as they come"),
+        ("CellID", ("A4DF", "4021"), "in blocks"),
+        ("NR_ARFCN", ("632628", "431070"), "in blocks"),
+        ("NetworkTech", ("LTE", "5G"), "in blocks"),
+    ):
+        lines = drive(heading, names, order)
+        refuses(f"{heading} {order}", seats(lines), "where = ")
+        reads("  picked", seats(lines, f'where = {{ "{heading}" = "{names[0]}" }}'), SINR)
+    pooled = seats(drive("PCI", ("1", "2"), "in turn"), 'where = { PCI = "!none" }')
+    reads("pooled", pooled, SINR + [round(db + 9, 1) for db in SINR])
+    survey = (f"{'NESW'[at // 30]},{at % 5},{db}" for at, db in enumerate(SINR))
+    reads("blocks and rows", seats(["Block,Row,SINR", *survey]), SINR)
+    rows = (f"{clock(at)},{17 + (at == 9)},{db // 4},{db}" for at, db in enumerate(SINR))
+    reads("one cell", seats(["Time,PCI,CQI,SINR", *rows]), SINR)
+    sum_up()
+
+
+@case("Y13")
+def test_zero_bytes_pad_cells_and_the_odd_line_is_named() -> None:
+    def log(time: str = "{}", odd: str = "0;9;") -> list[str]:
+        rows = (f"{time.format(clock(at))};{db};4;" for at, db in enumerate(SINR))
+        return [row + (odd if at == 70 else "0;9;") for at, row in enumerate(rows)]
+
+    reads("padded", seats(log("{}" + 60 * "\0"), column="2"), SINR)
+    reads("ended", seats([row + "\0" for row in log()], column="2"), SINR)
+    refuses(
+        "a hole", seats([*log()[:9], "\0" * 512 + log()[99]], column="2"), "line 10: has a zero"
+    )
+    refuses("UTF-16", seats(["\0".join(row) for row in log()], column="2"), "UTF-16")
+    refuses("a short line", seats(log(odd=""), column="2"), "line 71:")
+    refuses("a long line", seats(log(odd="0;9;1;9;"), column="2"), "line 71:")
+    for magic in "d4c3b2a102000400", "a1b23c4d00020004", "0a0d0d0a1c000000":
+        (TMP / "walk.pcap").write_bytes(bytes.fromhex(magic))
+        answer = ask("fit", TMP / "walk.pcap", "--format=received-seq", "--interval-ms=10")
+        refuses(magic, answer["error"], "is a packet capture")
+    sum_up()
+
+
+@case("Y21")
+def test_an_offset_in_the_heading_is_no_db() -> None:
+    def under(*top: str) -> list[float] | str:
+        return seats([*top[:-1], f"Seat;{top[-1]}", "A1;20", "A2;30"], column="2")
+
+    for heading in (
+        "SNR index (dB + 24)",
+        "SINR [dB+20]",
+        "SNR+24",
+        "SINR - 23 dB",
+        "SINR (dB − 10)",
+        "SINR (dB, Versatz 23)",
+        "SINR (24 + dB)",
+        "SINR in dB plus 20",
+        "sinr_db_offset20",
+        "10*SINR (dB)",
+        "SINR [dB/10]",
+        "SINR (half dB)",
+        "SINR (Q8)",
+    ):
+        refuses(heading, under(heading), "plain dB")
+    refuses("a comment", under("# SINR has an offset of 24", "SINR"), "plain dB")
+    refuses("  beside dB", under("# SINR = value - 24 dB", "SINR (dB)"), "plain dB")
+    for heading in (
+        "SS-SINR (dB)",
+        "SINR-1 [dB]",
+        "SINR (dB, 20 MHz)",
+        "SINR at +3 dB",
+        "5G SINR/dB",
+    ):
+        reads(heading, under(heading), [20, 30])
+    sum_up()
