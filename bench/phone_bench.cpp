@@ -10,7 +10,6 @@
 #include "core/base/error.h"
 #include "core/coding/cost.h"
 #include "core/coding/encoder.h"
-#include "core/coding/shuffled_code.h"
 #include "core/phone/phone.h"
 #include "core/scenario/load.h"
 #include "core/scenario/source.h"
@@ -56,9 +55,9 @@ Plan plan_for(const Scenario& scenario, const Wishes& wishes, std::uint32_t segm
   for (std::size_t i = 0; i < layers.size(); ++i) {
     const std::uint32_t sources = divide_up(layers[i].size(), scenario.packet_bytes);
     const std::uint32_t packets = for_layer(wishes.packets, i);
-    const LayerCode random{scenario.coding.field,
-                           static_cast<std::uint8_t>(for_layer(wishes.copies, i)),
-                           for_layer(wishes.density, i)};
+    const RandomCode random{scenario.coding.field,
+                            static_cast<std::uint8_t>(for_layer(wishes.copies, i)),
+                            for_layer(wishes.density, i)};
     plan.allocation.layers.push_back(
         {sources, packets, wishes.shuffled ? shuffled_code(sources, packets) : random});
   }

@@ -7,7 +7,6 @@
 
 #include "core/base/parallel.h"
 #include "core/coding/shuffled_bound.h"
-#include "core/coding/shuffled_code.h"
 #include "core/scenario/limits.h"
 
 namespace layercast {
@@ -22,13 +21,13 @@ std::vector<LayerAllocation> grid(double step, bool sturdy) {
   for (std::uint32_t k = 0; k < kMaxLayerPackets;) {
     k = std::min(next(k), kMaxLayerPackets);
     const auto weight = [&](std::uint32_t n) {
-      return std::min(shuffled_code(k, n, sturdy).weight, kSmallWeight);
+      return std::min(ShuffledCode::of({k, n}, sturdy).value_or(ShuffledCode()).weight,
+                      kSmallWeight);
     };
     for (std::uint32_t n = k + 1, due = n; n <= kMaxBudget; ++n) {
       if (n != due && weight(n - 1) == weight(n + 1)) continue;
       if (n == due) due = k + next(n - k);
-      if (const LayerCode code = shuffled_code(k, n, sturdy); code.shuffled)
-        layers.push_back({k, n, code});
+      if (const auto code = ShuffledCode::of({k, n}, sturdy)) layers.push_back({k, n, *code});
     }
   }
   return layers;

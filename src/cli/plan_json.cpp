@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "cli/plan_output.h"
+#include "core/coding/code_record.h"
 #include "core/scenario/schema/schema.h"
 #include "results/export/cost_json.h"
 #include "results/export/json.h"
@@ -22,15 +23,10 @@ Json layers_json(const Scenario& scenario, const SegmentView& view) {
     layers.push_back({{"source_packets", layer.source_packets},
                       {"packets", layer.packets},
                       {"fec_overhead", or_null(fec_overhead(layer))},
-                      {"field", layer.code.field},
-                      {"copies", layer.code.copies},
-                      {"density", layer.code.density},
-                      {"groups", layer.code.groups},
-                      {"weight", layer.code.weight},
-                      {"globals", layer.code.globals},
                       {"mode", mode_json(scenario, layer.mode)},
                       {"packet_bytes", scenario.packet_bytes_in(layer.mode)},
                       {"mean_multiply_adds", view.mean_multiply_adds[layers.size()]}});
+    layers.back().update(code_json(layer.code));
   }
   return layers;
 }

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "core/coding/code_record.h"
 #include "results/export/cost_json.h"
 #include "results/export/json.h"
 
@@ -77,18 +78,14 @@ Json close_up_json(const Timeline& timeline, const BlockSpan& block) {
 }
 
 Json layer_json(const Scenario& scenario, const LayerAllocation& layer, std::uint32_t bytes) {
-  return {{"source_packets", layer.source_packets},
-          {"packets", layer.packets},
-          {"fec_overhead", or_null(fec_overhead(layer))},
-          {"copies", layer.code.copies},
-          {"density", layer.code.density},
-          {"field", layer.code.field},
-          {"groups", layer.code.groups},
-          {"weight", layer.code.weight},
-          {"globals", layer.code.globals},
-          {"mode", scenario.modes.empty() ? Json() : Json(scenario.modes[layer.mode].name)},
-          {"packet_bytes", scenario.packet_bytes_in(layer.mode)},
-          {"kbps", 8.0 * bytes / scenario.segment_ms}};
+  Json json{{"source_packets", layer.source_packets},
+            {"packets", layer.packets},
+            {"fec_overhead", or_null(fec_overhead(layer))},
+            {"mode", scenario.modes.empty() ? Json() : Json(scenario.modes[layer.mode].name)},
+            {"packet_bytes", scenario.packet_bytes_in(layer.mode)},
+            {"kbps", 8.0 * bytes / scenario.segment_ms}};
+  json.update(code_json(layer.code));
+  return json;
 }
 
 }  // namespace

@@ -17,8 +17,8 @@ std::vector<SignedSegment> make_segments() {
   std::vector<SignedSegment> segments;
   for (const LayerCode& code : kEveryKindOfCode) {
     MadeUpSegment segment(
-        {{20, 5}, {}, code.shuffled ? LayerWish{235, 60, code} : LayerWish{85, 24, code}}, 10,
-        segments.size());
+        {{20, 5}, {}, code == kAnyShuffled ? LayerWish{235, 60, code} : LayerWish{85, 24, code}},
+        10, segments.size());
     segment.plan.segment = segments.size();
     segments.emplace_back(segment);
   }

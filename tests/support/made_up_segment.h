@@ -6,7 +6,6 @@
 
 #include "core/base/random.h"
 #include "core/coding/encoder.h"
-#include "core/coding/shuffled_code.h"
 
 namespace layercast {
 
@@ -18,7 +17,7 @@ inline Bytes random_bytes(std::size_t size, std::uint64_t seed) {
 }
 
 // As a wish, it stands for the shuffled code of the layer's own counts.
-inline constexpr LayerCode kAnyShuffled{.shuffled = true};
+inline constexpr LayerCode kAnyShuffled = ShuffledCode();
 
 struct LayerWish {
   std::uint32_t bytes = 0;
@@ -28,7 +27,7 @@ struct LayerWish {
 };
 
 struct MadeUpSegment {
-  // The layers go on air one after another.
+  // The layers go on air one after another. With a retired code, the plan is of version 4.
   MadeUpSegment(const std::vector<LayerWish>& wishes, std::uint32_t packet_bytes,
                 std::uint64_t seed = 1)
       : plan{.run = 77, .segment = 5, .packet_bytes = packet_bytes, .seed = seed} {
@@ -48,6 +47,7 @@ struct MadeUpSegment {
       LayerAllocation layer{0, wish.packets, wish.code, wish.mode};
       layer.source_packets = divide_up(wish.bytes, plan.packet_bytes_of(layer));
       if (wish.code == kAnyShuffled) layer.code = shuffled_code(layer.source_packets, wish.packets);
+      if (is_retired(wish.code)) plan.coding_version = 4;
       plan.allocation.layers.push_back(layer);
       std::vector<std::uint8_t>& schedule = plan.allocation.schedule;
       schedule.insert(schedule.end(), wish.packets, layers.size());

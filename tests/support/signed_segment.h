@@ -10,17 +10,13 @@
 
 namespace layercast {
 
-inline constexpr std::array<LayerCode, 10> kEveryKindOfCode{{
+inline constexpr std::array<LayerCode, 6> kEveryKindOfCode{{
     kAnyShuffled,
     {},
-    {.copies = 0},
-    {.copies = 2},
-    {.density = 0.2},
-    {.field = Field::kBinary, .density = 0.3},
-    {.weight = 3, .globals = 6},
-    {.weight = 4},
-    {.copies = 2, .weight = 3, .globals = 2},
-    {.groups = 3, .globals = 6},
+    RandomCode{.copies = 0},
+    RandomCode{.copies = 2},
+    RandomCode{.density = 0.2},
+    RandomCode{.field = Field::kBinary, .density = 0.3},
 }};
 
 struct SignedSegment {

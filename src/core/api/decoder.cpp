@@ -16,7 +16,8 @@ class PacketDecoder::State {
   std::vector<DecodedLayer> receive(ByteView datagram) {
     const ByteView packet = packet_in(datagram);
     const std::optional<PacketHeader> header = parse_header(packet);
-    if (!header || header->run != run_of(announcement_.public_key) ||
+    if (!header || header->version != kHeaderVersion ||
+        header->run != run_of(announcement_.public_key) ||
         packet.size() != kHeaderBytes + header->packet_bytes) {
       return drop(counts_.rejected);
     }

@@ -49,8 +49,9 @@ std::vector<Bytes> cut_to_limit(const Scenario& scenario, std::span<const Bytes>
 // What a phone that loses nothing gets. Without the source packets, that takes more than a count.
 std::uint32_t layers_decodable(const Plan& plan, const EncodedSegment& encoded) {
   const Allocation& allocation = plan.allocation;
-  if (std::ranges::all_of(allocation.layers,
-                          [](const LayerAllocation& layer) { return layer.code.copies > 0; }))
+  if (std::ranges::all_of(allocation.layers, [](const LayerAllocation& layer) {
+        return layer.as_random().copies > 0;
+      }))
     return layers_sent(allocation);
   std::optional<SegmentAssembler> assembler;
   Decoder decoder(chosen_kernel());

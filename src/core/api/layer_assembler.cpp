@@ -12,16 +12,16 @@ LayerAssembler::LayerAssembler(const PacketHeader& header)
 
 bool LayerAssembler::matches(const PacketHeader& header) const {
   return header.content == first_.content && header.repair == first_.repair &&
-         header.packet_bytes == first_.packet_bytes && header.version == first_.version;
+         header.packet_bytes == first_.packet_bytes;
 }
 
 bool LayerAssembler::has(const PacketHeader& header) const {
-  return payloads_.contains(key_of(header.role));
+  return payloads_.contains(header.role);
 }
 
 std::optional<Bytes> LayerAssembler::add(const PacketHeader& header, ByteView payload,
                                          Decoder& decoder) {
-  AlignedBytes& held = payloads_[key_of(header.role)];
+  AlignedBytes& held = payloads_[header.role];
   held.resize(round_up(payload.size(), kCacheLine));
   std::ranges::copy(payload, held.begin());
   return --shortfall_ == 0 ? decode(decoder) : std::nullopt;
@@ -33,13 +33,12 @@ std::optional<Bytes> LayerAssembler::decode(Decoder& decoder) {
   rows.reset(first_.repair, sources.size());
   std::vector<std::uint32_t> heard_rows;
   std::vector<PacketIn> repairs;
-  for (const auto& [key, payload] : payloads_) {
-    const auto [kind, group, index] = key;
-    if (kind == PacketKind::kSource) {
-      sources[index] = payload.data();
+  for (const auto& [role, payload] : payloads_) {
+    if (role.kind == PacketKind::kSource) {
+      sources[role.index] = payload.data();
       continue;
     }
-    rows.add({kind, group, index});
+    rows.add(role);
     heard_rows.push_back(repairs.size());
     repairs.push_back(payload.data());
   }

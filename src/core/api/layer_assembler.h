@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <tuple>
 #include <vector>
 
 #include "core/base/bytes.h"
@@ -25,15 +24,12 @@ class LayerAssembler {
   std::optional<Bytes> add(const PacketHeader& header, ByteView payload, Decoder& decoder);
 
  private:
-  using RowKey = std::tuple<PacketKind, std::uint32_t, std::uint32_t>;
-  static RowKey key_of(const PacketRole& role) { return {role.kind, role.group, role.index}; }
-
   std::optional<Bytes> decode(Decoder& decoder);
 
   PacketHeader first_;
   // A packet adds at most 1 to the rank, so it is no use to try before this many more have come.
   std::size_t shortfall_;
-  std::map<RowKey, AlignedBytes> payloads_;
+  std::map<PacketRole, AlignedBytes> payloads_;
 };
 
 }  // namespace layercast::inline api

@@ -20,7 +20,7 @@ struct DecodeCost {
 };
 
 // The mean for a phone that heard so many of the layer's packets, with finding and hashing them.
-// Nothing if they are too few. The shuffled code is dearest with none to spare.
+// Nothing if they are too few.
 DecodeCost decode_cost(const LayerAllocation& layer, std::uint32_t packet_bytes, double heard);
 
 }  // namespace layercast::inline coding

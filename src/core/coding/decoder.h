@@ -3,9 +3,7 @@
 // many repair packets as it lost source packets.
 #pragma once
 
-#include "core/coding/solvers/dense_decoder.h"
-#include "core/coding/solvers/sparse_decoder.h"
-#include "core/coding/solvers/xor_decoder.h"
+#include "core/coding/solvers/solvers.h"
 
 namespace layercast::inline coding {
 
@@ -13,27 +11,18 @@ namespace layercast::inline coding {
 class Decoder {
  public:
   explicit Decoder(const Kernel& kernel, Scratch scratch = Scratch::kAmple)
-      : context_(kernel, scratch) {}
+      : solvers_(kernel, scratch) {}
 
   // If the rank is full, points each lost source at its bytes, which it puts in `recovered`.
   DecodeWork decode(RepairRows& rows, const HeardLayer& heard, PacketBuffer& recovered) {
-    context_.start(heard, rows.parameters().field, recovered);
-    if (heard.lost.empty()) return context_.work;
-    if (rows.parameters().weight > 0) {
-      xor_.decode(rows);
-    } else if (rows.suits_peeling()) {
-      sparse_.decode(rows.sparse(context_.allowed));
-    } else {
-      dense_.decode(rows);
-    }
-    return context_.work;
+    solvers_.context.start(heard, recovered);
+    if (!heard.lost.empty())
+      std::visit([&](const auto& its) { its.solve(solvers_, rows); }, rows.parameters().rows);
+    return solvers_.context.work;
   }
 
  private:
-  DecodeContext context_;
-  DenseDecoder dense_{context_};
-  SparseDecoder sparse_{context_};
-  XorDecoder xor_{context_};
+  Solvers solvers_;
 };
 
 }  // namespace layercast::inline coding

@@ -5,7 +5,6 @@
 
 #include "core/base/error.h"
 #include "core/coding/packet.h"
-#include "core/coding/rows/xor_columns.h"
 #include "core/field/packet_buffer.h"
 
 namespace layercast::inline coding {
@@ -30,8 +29,12 @@ class LayerEncoder {
       : header_(header),
         roles_(allocation.roles_on_air(header.repair.seed)),
         lines_(lines_of(header.packet_bytes)),
-        columns_(allocation.source_packets),
-        xor_columns_(header.repair, allocation.source_packets) {
+        columns_(allocation.source_packets) {
+    std::vector<std::uint32_t> xor_rows;
+    for (const PacketRole role : roles_) {
+      if (role.kind == PacketKind::kXor) xor_rows.push_back(role.index);
+    }
+    header.repair.draw_xor(columns_.size(), xor_rows, xor_columns_);
     std::iota(columns_.begin(), columns_.end(), 0);
     while (sources_end_ > 0 && roles_[sources_end_ - 1].kind != PacketKind::kSource) --sources_end_;
     coefficients_.take(kGlobalBatch, lines_of(columns_.size()));
@@ -51,18 +54,20 @@ class LayerEncoder {
     if (role.kind == PacketKind::kSource) {
       std::copy_n(sources_[role.index], lines_ * kCacheLine, payload);
     } else if (role.kind == PacketKind::kXor) {
-      compute_xor(role.index, payload);
+      compute_next_xor(payload);
     } else {
-      draw_row(header_.repair, role, {coefficients_[waiting_.size()], columns_.size()});
+      header_.repair.draw(role, {coefficients_[waiting_.size()], columns_.size()});
       waiting_.push_back(payload);
     }
     if (++number_ == roles_.size() || waiting_.size() == kGlobalBatch) compute_globals();
   }
 
  private:
-  void compute_xor(std::uint32_t row, PacketOut payload) {
+  void compute_next_xor(PacketOut payload) {
+    const std::size_t weight = header_.repair.weight();
     terms_.clear();
-    for (const std::uint32_t column : xor_columns_.of(row)) {
+    for (const std::uint32_t column :
+         std::span(xor_columns_).subspan(xor_rows_done_++ * weight, weight)) {
       if (column < columns_.size()) terms_.push_back({sources_[column], 1});
     }
     chosen_kernel().add(payload, terms_, lines_);
@@ -83,7 +88,8 @@ class LayerEncoder {
   std::size_t lines_;
   std::vector<std::uint32_t> columns_;
   PacketBuffer sources_;
-  XorColumns xor_columns_;
+  std::vector<std::uint32_t> xor_columns_;  // Of all XOR rows, in the order of their slots.
+  std::size_t xor_rows_done_ = 0;
   std::vector<Term> terms_;
   std::uint32_t number_ = 0;
   std::uint32_t sources_end_ = roles_.size();  // No source packet has this number or more.
@@ -100,7 +106,7 @@ std::vector<LayerContent> contents_of(const Plan& plan, std::span<const Bytes> l
   for (std::uint32_t layer = 1; layer <= layers.size(); ++layer) {
     const Bytes& bytes = layers[layer - 1];
     const LayerIdentity identity{
-        .coding_version = plan.coding_version,
+        .header_version = header_version_for(plan.coding_version),
         .seed = seed_of_layer(plan.seed, plan.segment, layer),
         .run = plan.run,
         .segment = plan.segment,
@@ -123,7 +129,7 @@ EncodedSegment::EncodedSegment(const Plan& plan, std::span<const Bytes> layers)
   const std::size_t stride = slot_stride(packet_bytes_);
   PacketHeader header{
       .run = run_, .segment = segment_, .plan = digest(plan), .layering = layering_of(plan)};
-  header.version = std::max(plan.coding_version, 2U);
+  header.version = header_version_for(plan.coding_version);
   for (std::size_t i = 0; i < layers.size(); ++i) {
     const LayerAllocation& allocation = plan.allocation.layers[i];
     header.layer = i + 1;

@@ -48,12 +48,12 @@ LayerChecksum::LayerChecksum(const LayerIdentity& identity) : identity_(identity
   draw(Purpose::kMask, {segment, layer, run_low, run_high, bytes, packet_bytes}, {&mask_, 1});
 }
 
-bool LayerChecksum::takes_strips() const { return identity_.coding_version > kLastVersionWithXxh3; }
+bool LayerChecksum::takes_strips() const { return identity_.header_version > kLastVersionWithXxh3; }
 
 Checksum LayerChecksum::of(ByteView layer) const {
   ensure(layer.size() == identity_.bytes);
   if (!takes_strips())
-    return xxh3_checksum(layer, identity_.packet_bytes, identity_.coding_version);
+    return xxh3_checksum(layer, identity_.packet_bytes, identity_.header_version);
   PacketBuffer sources;
   Strips strips(chosen_kernel());
   return of(sources.cut(layer, identity_.packet_bytes), chosen_kernel(), strips);
@@ -62,7 +62,7 @@ Checksum LayerChecksum::of(ByteView layer) const {
 Checksum LayerChecksum::of(std::span<const PacketIn> sources, const Kernel& kernel,
                            Strips& strips) const {
   if (!takes_strips()) {
-    const std::uint32_t version = identity_.coding_version;
+    const std::uint32_t version = identity_.header_version;
     const std::uint32_t each = identity_.packet_bytes;
     const ScatteredBytes checked{sources, each, xxh3_checked_bytes(identity_.bytes, each, version)};
     return xxh3_checksum(checked.joined(), each, version);

@@ -18,7 +18,7 @@ namespace layercast::inline coding {
 
 // All that a layer's checksum depends on besides its bytes. Each of its headers tells this.
 struct LayerIdentity {
-  std::uint32_t coding_version = 0;
+  std::uint32_t header_version = 0;
   std::uint32_t seed = 0;  // That of its rows.
   std::uint64_t run = 0;
   std::uint32_t segment = 0;

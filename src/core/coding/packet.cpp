@@ -46,10 +46,46 @@ std::uint32_t check_of(const Wire& wire) {
   return checksum(checked).low & 0xffffff;
 }
 
+// The fields that name the code's rows.
+struct WireRows {
+  bool binary = false;
+  bool grouped = false;
+  bool repeated = false;
+  bool has_xor_rows = false;
+  bool shuffled = false;
+  std::uint16_t shape = 0;
+
+  bool operator==(const WireRows&) const = default;
+};
+
+struct ToWire {
+  WireRows operator()(const RandomRows& rows) const {
+    return {
+        .binary = rows.field == Field::kBinary, .repeated = rows.repeated, .shape = rows.density};
+  }
+  WireRows operator()(const ShuffledRows& rows) const {
+    return {.has_xor_rows = true, .shuffled = true, .shape = rows.weight};
+  }
+  WireRows operator()(const RoundRows& rows) const {
+    return {.repeated = rows.repeated, .has_xor_rows = true, .shape = rows.weight};
+  }
+  WireRows operator()(const GroupedRows& rows) const {
+    return {.grouped = true, .shape = rows.groups};
+  }
+};
+
+CodeRows rows_of(const WireRows& wire) {
+  if (wire.shuffled) return ShuffledRows{wire.shape};
+  if (wire.has_xor_rows) return RoundRows{wire.shape, wire.repeated};
+  if (wire.grouped) return GroupedRows{wire.shape};
+  return RandomRows{wire.binary ? Field::kBinary : Field::kBytes, wire.shape, wire.repeated};
+}
+
 bool fits_its_version(const Wire& wire) {
   if ((wire.ends_layer || wire.ends_sources) && wire.version != 3) return false;
+  const bool is_retired = wire.grouped || (wire.has_xor_rows && !wire.shuffled);
   const int first = wire.shuffled ? 4 : wire.has_xor_rows ? 3 : 2;
-  return wire.version >= first && wire.version <= kCodingVersion;
+  return wire.version >= first && wire.version <= (is_retired ? 4 : kHeaderVersion);
 }
 
 bool has_known_form(const Wire& wire) {
@@ -58,68 +94,40 @@ bool has_known_form(const Wire& wire) {
          wire.mode < kMaxPlanModes && wire.check == check_of(wire);
 }
 
-// Also fills in the group of a source packet.
-bool names_a_packet(const Wire& wire, PacketHeader& header) {
+bool names_a_packet(const PacketHeader& header) {
   const std::uint32_t sources = header.source_packets();
-  if (header.layering.is_empty(header.layer) != (sources == 0)) return false;
-  if (sources > kMaxSourcePackets) return false;
-  const std::uint32_t groups = header.repair.groups;
-  if (wire.grouped && (groups < 2 || groups > sources || wire.binary || wire.repeated))
-    return false;
-  const Grouping grouping(sources, groups);
-  if (wire.grouped && grouping.size(0) > kMaxGroupPackets) return false;
-
-  const std::uint32_t weight = header.repair.weight;
-  if (wire.has_xor_rows && (weight == 0 || weight > sources || wire.binary || wire.grouped))
-    return false;
-  if (wire.shuffled && (!wire.has_xor_rows || wire.repeated)) return false;
-
-  PacketRole& role = header.role;
-  if (role.kind == PacketKind::kXor) {
-    if (wire.shuffled) return true;
-    return wire.has_xor_rows && role.index < kMaxXorRounds * xor_rows_in_round(sources, weight);
-  }
-  if (role.kind == PacketKind::kGlobal) return true;
-  if (role.kind == PacketKind::kLocal) {
-    return wire.grouped && role.group < groups &&
-           grouping.size(role.group) + role.index < kMaxGroupPackets;
-  }
-  if (role.index >= sources) return false;
-  role.group = grouping.group_of(role.index);
-  return true;
+  return header.layering.is_empty(header.layer) == (sources == 0) && sources <= kMaxSourcePackets &&
+         header.repair.has(header.role, sources);
 }
 
 }  // namespace
 
 void write_header(const PacketHeader& header, ByteSpan packet) {
   ensure(packet.size() >= kHeaderBytes);
-  const RepairParameters& repair = header.repair;
-  const PacketRole& role = header.role;
+  const WireRows rows = std::visit(ToWire(), header.repair.rows);
   Wire wire{
       .version = header.version,
-      .kind = static_cast<std::uint8_t>(role.kind),
-      .binary = repair.field == Field::kBinary,
-      .grouped = repair.groups > 1,
-      .repeated = repair.repeated,
-      .has_xor_rows = repair.weight > 0,
+      .kind = static_cast<std::uint8_t>(header.role.kind),
+      .binary = rows.binary,
+      .grouped = rows.grouped,
+      .repeated = rows.repeated,
+      .has_xor_rows = rows.has_xor_rows,
       .ends_layer = header.ends_layer,
       .ends_sources = header.ends_sources,
       .layers_below = static_cast<std::uint8_t>(header.layer - 1),
       .layers_above = static_cast<std::uint8_t>(header.layering.layers - header.layer),
       .mode = header.mode,
       .empty_layers = header.layering.empty,
-      .shape = repair.weight > 0   ? repair.weight
-               : repair.groups > 1 ? repair.groups
-                                   : repair.density,
+      .shape = rows.shape,
       .run = header.run,
       .segment = header.segment,
-      .seed = repair.seed,
+      .seed = header.repair.seed,
       .plan = header.plan,
       .checksum_low = header.content.checksum.low,
       .checksum_high = header.content.checksum.high,
       .layer_bytes = header.content.bytes,
-      .index = role.number(),
-      .shuffled = repair.shuffled,
+      .index = header.role.index,
+      .shuffled = rows.shuffled,
       .slot = header.slot,
       .packet_bytes = header.packet_bytes,
   };
@@ -134,7 +142,9 @@ std::optional<PacketHeader> parse_header(ByteView packet) {
   if (!has_known_form(wire) || packet.size() < kHeaderBytes + wire.packet_bytes)
     return std::nullopt;
 
-  PacketHeader header{
+  const WireRows rows{wire.binary != 0,       wire.grouped != 0,  wire.repeated != 0,
+                      wire.has_xor_rows != 0, wire.shuffled != 0, wire.shape};
+  const PacketHeader header{
       .run = wire.run,
       .segment = wire.segment,
       .slot = static_cast<std::uint32_t>(wire.slot),
@@ -146,18 +156,14 @@ std::optional<PacketHeader> parse_header(ByteView packet) {
                   {wire.checksum_low, wire.checksum_high}},
       .layering = {static_cast<std::uint8_t>(wire.layers_below + 1 + wire.layers_above),
                    wire.empty_layers},
-      .repair = {.seed = wire.seed,
-                 .field = wire.binary ? Field::kBinary : Field::kBytes,
-                 .repeated = wire.repeated != 0,
-                 .shuffled = wire.shuffled != 0},
-      .role = PacketRole::numbered(static_cast<PacketKind>(wire.kind), wire.index),
+      .repair = {wire.seed, rows_of(rows)},
+      .role = {static_cast<PacketKind>(wire.kind), static_cast<std::uint32_t>(wire.index)},
       .version = wire.version,
       .ends_layer = wire.ends_layer != 0,
       .ends_sources = wire.ends_sources != 0,
   };
-  RepairParameters& repair = header.repair;
-  (wire.has_xor_rows ? repair.weight : wire.grouped ? repair.groups : repair.density) = wire.shape;
-  return names_a_packet(wire, header) ? std::optional(header) : std::nullopt;
+  const bool has_stray_bits = std::visit(ToWire(), header.repair.rows) != rows;
+  return !has_stray_bits && names_a_packet(header) ? std::optional(header) : std::nullopt;
 }
 
 }  // namespace layercast::inline coding

@@ -32,7 +32,7 @@ struct PacketHeader {
   Layering layering;
   RepairParameters repair;
   PacketRole role;
-  std::uint8_t version = kCodingVersion;  // Plans of version 1 are sent with headers of version 2.
+  std::uint8_t version = kHeaderVersion;
   // Only in version 3: whether it is the layer's last packet, and the last of its source packets.
   bool ends_layer = false;
   bool ends_sources = false;

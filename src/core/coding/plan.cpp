@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "core/base/error.h"
+#include "core/coding/code_record.h"
 
 namespace layercast::inline coding {
 namespace {
@@ -20,14 +21,15 @@ template <typename Archive, typename SomePlan>
 void visit(Archive& archive, SomePlan& plan) {
   archive.numbers(plan.coding_version, plan.run, plan.segment, plan.packet_bytes, plan.seed);
   archive.list(plan.allocation.layers, [&](auto& layer) {
-    archive.numbers(layer.source_packets, layer.packets, layer.code.field, layer.code.copies,
-                    layer.code.density);
-    if (plan.coding_version > 1) archive.numbers(layer.code.groups, layer.code.globals, layer.mode);
-    if (plan.coding_version > 2) archive.numbers(layer.code.weight);
+    CodeRecord code = record_of(layer.code);
+    archive.numbers(layer.source_packets, layer.packets, code.field, code.copies, code.density);
+    if (plan.coding_version > 1) archive.numbers(code.groups, code.globals, layer.mode);
+    if (plan.coding_version > 2) archive.numbers(code.weight);
     if (plan.coding_version > 3) {
-      archive.flag(layer.code.shuffled);
-      archive.flag(layer.code.sturdy);
+      archive.flag(code.shuffled);
+      archive.flag(code.sturdy);
     }
+    if constexpr (!std::is_const_v<SomePlan>) layer.code = code_of(code);
   });
   archive.list(plan.allocation.schedule, [&](auto& layer) { archive.numbers(layer); });
   archive.list(plan.contents, [&](auto& content) {
@@ -85,6 +87,14 @@ struct Reader {
 constexpr std::uint32_t kMaxPayload = 0xffff;
 constexpr std::size_t kMaxSlots = 1 << 24;
 
+bool may_have(std::uint32_t version, const LayerCode& code) {
+  constexpr std::uint32_t kLastWithRetiredCodes = 4;
+  if (is_retired(code) && version > kLastWithRetiredCodes) return false;
+  if (std::holds_alternative<GroupedCode>(code)) return version >= 2;
+  if (std::holds_alternative<RoundCode>(code)) return version >= 3;
+  return std::holds_alternative<RandomCode>(code) || version >= 4;
+}
+
 bool has_valid_payloads(const Plan& plan) {
   const auto fits = [&](std::uint32_t bytes) { return bytes > 0 && bytes <= plan.packet_bytes; };
   return plan.packet_bytes > 0 && plan.packet_bytes <= kMaxPayload &&
@@ -124,9 +134,7 @@ bool is_consistent(const Plan& plan) {
     const std::size_t needed = divide_up(plan.contents[i].bytes, plan.packet_bytes_of(layers[i]));
     if (needed > kMaxSourcePackets || layers[i].source_packets != needed) return false;
     if (layers[i].packets != slots[i + 1] || !layers[i].is_valid()) return false;
-    if (plan.coding_version == 1 && layers[i].code.groups != 1) return false;
-    if (plan.coding_version < 3 && layers[i].code.weight != 0) return false;
-    if (plan.coding_version < 4 && layers[i].code.shuffled) return false;
+    if (!may_have(plan.coding_version, layers[i].code)) return false;
   }
   return true;
 }

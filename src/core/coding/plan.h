@@ -9,16 +9,13 @@
 
 #include "core/coding/checksum.h"
 #include "core/coding/code.h"
+#include "core/coding/versions.h"
 
 namespace layercast::inline coding {
 
 inline constexpr std::uint32_t kMaxLayers = 16;
 inline constexpr std::uint32_t kMaxSourcePackets = 1 << 20;  // In one layer.
 inline constexpr std::uint32_t kMaxPlanModes = 16;
-// Version 1 has no groups or modes, version 2 no XOR rows or checksum in strips, version 3 no
-// shuffled code, and version 4 no keyed checksum. A plan is stored in the format of the same
-// number.
-inline constexpr std::uint32_t kCodingVersion = 5;
 
 using RunId = std::uint64_t;
 using PlanDigest = std::uint64_t;

@@ -1,7 +1,7 @@
 #include "core/phone/segment_index.h"
 
 #include <algorithm>
-#include <tuple>
+#include <optional>
 #include <utility>
 
 #include "core/channel/slot_bits.h"
@@ -14,6 +14,13 @@ constexpr std::uint32_t kSlotsAhead = 8;
 
 void insert(std::vector<std::uint64_t>& slots, std::uint32_t slot) {
   slots[slot / 64] |= std::uint64_t{1} << (slot % 64);
+}
+
+std::optional<std::uint32_t> source_in(PacketRole role, const RepairParameters& repair,
+                                       std::uint32_t sources) {
+  if (role.kind == PacketKind::kSource) return role.index;
+  const auto* grouped = std::get_if<GroupedRows>(&repair.rows);
+  return grouped != nullptr ? grouped->source_copied_by(role, sources) : std::nullopt;
 }
 
 }  // namespace
@@ -113,33 +120,28 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
   while (slots_by_mode_.size() <= shared.mode) slots_by_mode_.emplace_back(indexed_.size());
 
   repairs_.clear();
-  const Grouping grouping = index.grouping();
   for (const Entry& entry : entries_) {
     if (entry.description != description) continue;
     insert(indexed_, entry.slot);
     insert(index.slots, entry.slot);
     insert(slots_by_mode_[shared.mode], entry.slot);
-    const PacketRole& role = entry.role;
-    // The local rows of a lone packet are copies of it.
-    const bool is_copy = role.kind == PacketKind::kLocal && grouping.size(role.group) == 1;
-    if (role.kind == PacketKind::kSource || is_copy) {
-      const std::uint32_t packet = is_copy ? grouping.first(role.group) : role.index;
-      next_copy_[entry.slot] = std::exchange(index.sources[packet], entry.slot);
+    if (const auto source = source_in(entry.role, shared.repair, index.sources.size())) {
+      next_copy_[entry.slot] = std::exchange(index.sources[*source], entry.slot);
       index.has_copies |= next_copy_[entry.slot] != no_slot_;
     } else {
       repairs_.push_back(entry);
     }
   }
   index_repairs(index);
-  if (shared.repair.weight > 0) find_payloads(index, air);
+  if (shared.repair.weight() > 0) find_payloads(index, air);
 }
 
 void SegmentIndex::index_repairs(LayerIndex& index) {
-  std::ranges::sort(repairs_, {}, [](const Entry& entry) {
-    return std::tuple(entry.role.kind, entry.role.group, entry.role.index, entry.slot);
-  });
+  std::ranges::sort(repairs_, {},
+                    [](const Entry& entry) { return std::pair(entry.role, entry.slot); });
   drop_repeated_repairs(index);
-  if (index.rows.parameters().has_rounds()) {  // A phone takes those as they came.
+  // A phone takes the XOR rows of rounds as they came.
+  if (std::holds_alternative<RoundRows>(index.rows.parameters().rows)) {
     const auto is_xor = [](const Entry& entry) { return entry.role.kind == PacketKind::kXor; };
     std::ranges::sort(std::ranges::find_if(repairs_, is_xor), repairs_.end(), {}, &Entry::slot);
   }

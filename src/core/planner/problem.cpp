@@ -194,7 +194,7 @@ std::uint32_t Problem::source_packets(const LayerSizes& sizes, std::size_t layer
   return is_only_headers ? 1 : divide_up(sizes[layer], scenario_->packet_bytes_in(mode));
 }
 
-LayerCode Problem::plain_code(std::size_t layer) const {
+RandomCode Problem::plain_code(std::size_t layer) const {
   const Coding& coding = scenario_->coding;
   return {.field = coding.field,
           .copies = static_cast<std::uint8_t>(coding.scheme == Scheme::kPlain ? 0 : 1),

@@ -99,7 +99,7 @@ class Problem {
   // to learn that they are empty.
   std::uint32_t source_packets(const LayerSizes& sizes, std::size_t layer, std::uint8_t mode) const;
   // The code that the scenario asks for, before the planner makes it cheaper.
-  LayerCode plain_code(std::size_t layer) const;
+  RandomCode plain_code(std::size_t layer) const;
   // The modes that the layer may be sent in, by rising payload.
   std::span<const std::uint8_t> modes(std::size_t layer) const { return modes_[layer]; }
   bool is_promised(std::size_t layer) const { return is_promised_[layer]; }

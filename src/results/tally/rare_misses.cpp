@@ -6,7 +6,6 @@
 
 #include "core/base/bytes.h"
 #include "core/base/ranges.h"
-#include "core/coding/shuffled_code.h"
 #include "core/planner/channels/phone_sets.h"
 #include "core/planner/channels/trace/trace_cover.h"
 #include "core/planner/evaluation/bad_draws.h"
@@ -42,7 +41,7 @@ double chance_both_fail(const Group& group, const Broadcast& broadcast) {
   for (const PlacedLayer& placed : needed) {
     const LayerAllocation& layer = placed.allocation;
     // In the older codes, local rows are never dependent, and dense rows make up for XOR rows.
-    if (layer.code.groups > 1 || (layer.code.weight > 0 && !layer.code.shuffled)) continue;
+    if (is_retired(layer.code)) continue;
     layers.push_back(placed);
     const double loss = mean_loss(in_mode(group.loss, layer.mode), group.coverage / 2);
     if_independent += chance_of_bad_draw(layer, loss * loss);
@@ -85,8 +84,8 @@ double failure_at_sizes(const Scenario& scenario, const Group& group, const Plan
     LayerAllocation& layer = allocation.layers[index];
     layer.source_packets = divide_up(sizes[index], scenario.packet_bytes_in(layer.mode));
     if (layer.source_packets > layer.packets) return 1;
-    if (layer.code.shuffled)
-      layer.code = shuffled_code(layer.source_packets, layer.packets, layer.code.sturdy);
+    if (const auto* shuffled = std::get_if<ShuffledCode>(&layer.code))
+      layer.code = shuffled_code(layer.source_packets, layer.packets, shuffled->sturdy);
   }
   const Broadcast broadcast(scenario.timeline(), allocation, ladder);
   return 1 - reach_of(scenario, group, broadcast).chance.back();

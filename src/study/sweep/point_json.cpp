@@ -1,5 +1,6 @@
 #include "study/sweep/point_json.h"
 
+#include "core/coding/code_record.h"
 #include "core/planner/report/peaks.h"
 #include "core/planner/video/cap_choice.h"
 #include "core/scenario/cap.h"
@@ -16,13 +17,8 @@ using Json = nlohmann::ordered_json;
 Json layer_json(const Scenario& scenario, const LayerAllocation& layer) {
   Json json{{"source_packets", layer.source_packets},
             {"packets", layer.packets},
-            {"fec_overhead", or_null(fec_overhead(layer))},
-            {"copies", layer.code.copies},
-            {"density", layer.code.density},
-            {"field", layer.code.field},
-            {"groups", layer.code.groups},
-            {"globals", layer.code.globals},
-            {"weight", layer.code.weight}};
+            {"fec_overhead", or_null(fec_overhead(layer))}};
+  json.update(code_json(layer.code));
   if (!scenario.modes.empty()) json["mode"] = scenario.modes[layer.mode].name;
   return json;
 }

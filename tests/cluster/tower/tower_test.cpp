@@ -309,7 +309,8 @@ TEST_F(Towers, AirAStoredPlanOfAnEarlierCodingVersionAmongTheirOwn) {
   begin_run();
   Plan earlier = rival_plan(2);
   earlier.coding_version = 2;
-  for (LayerAllocation& layer : earlier.allocation.layers) layer.code = {.groups = 2, .globals = 3};
+  for (LayerAllocation& layer : earlier.allocation.layers)
+    layer.code = GroupedCode{.groups = 2, .globals = 3};
   earlier.contents = contents_of(earlier, read_layers(settings.scenario, 2));
   ask_store([&] { return store.commit(settings.serial, earlier, kPatience); });
   start("tower-1");

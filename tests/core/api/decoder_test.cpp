@@ -114,13 +114,13 @@ TEST(PacketDecoder, GivesALayerWithThePacketThatDeterminesIt) {
   }
 }
 
-TEST(PacketDecoder, DecodesWhatASenderOfCodingVersion2Sent) {
-  MadeUpSegment segment({{2000, 40, {.groups = 3, .globals = 6}}}, 100);
-  segment.plan.coding_version = 2;
-  segment.plan.contents = {{2000, checksum(segment.layers[0])}};
-  const SignedSegment sent(segment);
-  PacketDecoder decoder(sent.announcement());
-  EXPECT_EQ(receive_all(decoder, std::span(sent.datagrams).subspan(9)), sent.decoded_layers());
+TEST(PacketDecoder, RejectsWhatASenderOfAnEarlierReleaseSigned) {
+  for (const std::uint32_t version : {2, 3, 4}) {
+    const SignedSegment sent(MadeUpSegment({{2000, 40}}, 100).in_version(version));
+    PacketDecoder decoder(sent.announcement());
+    EXPECT_THAT(receive_all(decoder, sent.datagrams), IsEmpty());
+    EXPECT_EQ(decoder.counts(), PacketCounts{.rejected = 40});
+  }
 }
 
 TEST(PacketDecoder, RejectsEveryFlippedByteAndWrongLength) {

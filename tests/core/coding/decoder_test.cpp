@@ -26,9 +26,7 @@ struct Trial {
     for (std::uint32_t number = 0; number < layer.packets; ++number) {
       if (random.uniform() >= loss) numbers.push_back(number);
     }
-    std::ranges::stable_sort(numbers, {}, [&](std::uint32_t number) {
-      return std::pair(roles[number].kind, roles[number].number());
-    });
+    std::ranges::stable_sort(numbers, {}, [&](std::uint32_t number) { return roles[number]; });
     for (const std::uint32_t number : numbers)
       hear(roles[number], &encoded.packet(number)[kHeaderBytes]);
     for (std::uint32_t column = 0; column < sources.size(); ++column) {
@@ -91,9 +89,9 @@ TEST_P(Decoding, RecoversTheSourceExactlyWhenTheRankIsFull) {
   int singular = 0;
   for (std::uint64_t seed = 0; seed < 1000; ++seed) {
     const std::uint32_t k = 1 + random.below(seed % 20 == 0 ? 200 : 40);
-    const LayerCode code{seed % 3 == 0 ? Field::kBinary : Field::kBytes,
-                         static_cast<std::uint8_t>(random.below(3)),
-                         std::array{0.05, 0.15, 0.35, 0.6, 1.0}[random.below(5)]};
+    const RandomCode code{seed % 3 == 0 ? Field::kBinary : Field::kBytes,
+                          static_cast<std::uint8_t>(random.below(3)),
+                          std::array{0.05, 0.15, 0.35, 0.6, 1.0}[random.below(5)]};
     const std::uint32_t packets = k * std::max<std::uint32_t>(code.copies, 1) + random.below(k + 4);
     Trial trial({k, packets, code}, 0.4 * random.uniform(), seed);
 
@@ -115,7 +113,7 @@ TEST_P(Decoding, RecoversRoundsExactlyWhenTheRankIsFull) {
     const std::uint32_t k = 1 + random.below(seed % 20 == 0 ? 250 : 50);
     const auto copies = static_cast<std::uint8_t>(1 + random.below(seed % 5 == 0 ? 3 : 1));
     const std::uint32_t packets = k - (seed % 50 == 0) + random.below(k * copies + 8);
-    const LayerCode code{.copies = copies,
+    const RoundCode code{.copies = copies,
                          .weight = 1 + random.below(std::min(k, 12U)),
                          .globals = random.below((std::max(packets, k) - k) / 3 + 1)};
     Trial trial({k, packets, code}, 0.45 * random.uniform(), seed);
@@ -132,7 +130,7 @@ TEST_P(Decoding, RecoversRoundsExactlyWhenTheRankIsFull) {
 
 TEST_P(Decoding, RecoversXorRowsWithInactiveAndFreeUnknownsOfManyWords) {
   Decoder decoder(kernel());
-  Trial trial({900, 1700, {.weight = 25, .globals = 320}}, 0.43, 1);
+  Trial trial({900, 1700, RoundCode{.weight = 25, .globals = 320}}, 0.43, 1);
   const std::uint32_t shortfall = 900 - trial.true_rank(false);
   const DecodeWork work = trial.decode(decoder);
   EXPECT_GT(shortfall, 64);
@@ -182,7 +180,7 @@ TEST_P(Decoding, RecoversGroupsExactlyWhenTheRankIsFull) {
     const std::uint32_t k = 2 + random.below(seed % 20 == 0 ? 250 : 50);
     const std::uint32_t groups = 2 + random.below(seed % 4 == 0 ? k - 1 : std::min(k - 1, 4U));
     const std::uint32_t packets = k + random.below(k + 4);
-    Trial trial({k, packets, {.groups = groups, .globals = random.below(packets / 3 + 1)}},
+    Trial trial({k, packets, GroupedCode{groups, random.below(packets / 3 + 1)}},
                 0.45 * random.uniform(), seed);
 
     const std::uint32_t rank = trial.true_rank();
@@ -199,10 +197,10 @@ TEST_P(Decoding, RecoversGroupsExactlyWhenTheRankIsFull) {
 TEST_P(Decoding, RecoversGroupsThatFillTheFieldAndAShortfallOfManyLines) {
   Decoder decoder(kernel());
   for (const auto& [layer, loss] :
-       {std::pair<LayerAllocation, double>{{256, 512, {.groups = 2}}, 0.4},
-        {{6, 512, {.groups = 2}}, 0.97},
-        {{500, 512, {.groups = 2}}, 0.005},
-        {{400, 900, {.groups = 9, .globals = 400}}, 0.5}}) {
+       {std::pair<LayerAllocation, double>{{256, 512, GroupedCode{.groups = 2}}, 0.4},
+        {{6, 512, GroupedCode{.groups = 2}}, 0.97},
+        {{500, 512, GroupedCode{.groups = 2}}, 0.005},
+        {{400, 900, GroupedCode{.groups = 9, .globals = 400}}, 0.5}}) {
     Trial trial(layer, loss, 1);
     ASSERT_EQ(trial.decode(decoder).rank, layer.source_packets);
     EXPECT_TRUE(trial.is_exact());
@@ -211,7 +209,7 @@ TEST_P(Decoding, RecoversGroupsThatFillTheFieldAndAShortfallOfManyLines) {
 
 TEST_P(Decoding, RecoversALargeLayerWithManyInactivePackets) {
   Decoder decoder(kernel());
-  Trial trial({1000, 1750, {.density = 0.03}}, 0.4, 1);
+  Trial trial({1000, 1750, RandomCode{.density = 0.03}}, 0.4, 1);
   const DecodeWork work = trial.decode(decoder);
   ASSERT_EQ(work.rank, 1000);
   EXPECT_GT(work.inverted, kCacheLine);
@@ -224,7 +222,7 @@ TEST_P(Decoding, ALeanDecoderDoesTheSameWorkInStrips) {
   for (const Field field : {Field::kBinary, Field::kBytes}) {
     for (const double density : {0.05, 0.3, 1.0}) {
       for (const std::uint8_t copies : {0, 1}) {
-        const LayerAllocation layer{400, 760, {field, copies, density}};
+        const LayerAllocation layer{400, 760, RandomCode{field, copies, density}};
         Trial first(layer, 0.4, 1);
         Trial second(layer, 0.4, 1);
         const DecodeWork work = second.decode(lean);
@@ -241,7 +239,7 @@ TEST(Decoder, SolvesOnlyForWhatWasLost) {
   Trial dense({250, 400}, 0.1, 1);
   EXPECT_EQ(dense.decode(decoder).multiply_adds, dense.lost.size() * 250);
 
-  Trial sparse({250, 400, {.density = 0.1}}, 0.1, 1);
+  Trial sparse({250, 400, RandomCode{.density = 0.1}}, 0.1, 1);
   EXPECT_LT(sparse.decode(decoder).multiply_adds, sparse.lost.size() * 30);
   EXPECT_TRUE(sparse.is_exact());
 
@@ -250,8 +248,8 @@ TEST(Decoder, SolvesOnlyForWhatWasLost) {
 
 TEST(CostModel, ForeseesTheDecodersMultiplyAdds) {
   Decoder decoder(chosen_kernel());
-  for (const LayerCode code :
-       {LayerCode{}, LayerCode{.density = 0.12}, LayerCode{.density = 0.3}}) {
+  for (const RandomCode code :
+       {RandomCode{}, RandomCode{.density = 0.12}, RandomCode{.density = 0.3}}) {
     for (const double loss : {0.03, 0.15, 0.25}) {
       double done = 0;
       double foreseen = 0;
@@ -287,7 +285,7 @@ TEST(CostModel, ForeseesTheShuffledCodesWorkFromTheCountHeard) {
 TEST(CostModel, ChargesOnlyVerifyingWithoutLossAndNothingWithTooFewPackets) {
   EXPECT_GT(decode_cost({250, 350}, 1000, 350).ns, 0);
   EXPECT_EQ(decode_cost({250, 350}, 1000, 350).ns,
-            decode_cost({250, 259, {.density = 0.1}}, 1000, 259).ns);
+            decode_cost({250, 259, RandomCode{.density = 0.1}}, 1000, 259).ns);
   EXPECT_EQ(decode_cost({250, 350}, 1000, 249).ns, 0);
 }
 

@@ -9,7 +9,7 @@ namespace layercast {
 namespace {
 
 Plan some_plan(std::uint32_t version = kCodingVersion) {
-  Plan plan = MadeUpSegment({{250, 6}, {0, 0}, {100, 3, {Field::kBinary, 2, 0.25}}}, 100)
+  Plan plan = MadeUpSegment({{250, 6}, {0, 0}, {100, 3, RandomCode{Field::kBinary, 2, 0.25}}}, 100)
                   .in_version(version)
                   .plan;
   plan.allocation.schedule.push_back(0);
@@ -24,7 +24,7 @@ auto is_refused_for(const char* cause) {
 TEST(Plan, ComesBackAsItWasStored) { EXPECT_EQ(parse_plan(serialize(some_plan())), some_plan()); }
 
 Plan plan_with_groups_and_modes() {
-  return MadeUpSegment({{250, 12, {.groups = 3, .globals = 2}, 1}, {100, 3}}, {100, 40})
+  return MadeUpSegment({{250, 12, GroupedCode{.groups = 3, .globals = 2}, 1}, {100, 3}}, {100, 40})
       .in_version(2)
       .plan;
 }
@@ -39,7 +39,8 @@ TEST(Plan, IsStoredTheSameByEveryBuild) {
 
 TEST(Plan, KeepsItsXorRowsFromTheThirdFormat) {
   const MadeUpSegment segment =
-      MadeUpSegment({{950, 30, {.copies = 2, .weight = 3, .globals = 2}}}, 100).in_version(3);
+      MadeUpSegment({{950, 30, RoundCode{.copies = 2, .weight = 3, .globals = 2}}}, 100)
+          .in_version(3);
   EXPECT_EQ(parse_plan(serialize(segment.plan)), segment.plan);
   EXPECT_EQ(digest(segment.plan), 4341634656979001731U);
   EXPECT_FALSE(is_consistent(segment.in_version(2).plan));
@@ -92,14 +93,12 @@ TEST(Plan, OneThatContradictsItselfIsRefused) {
       [](Plan& plan) { plan.contents[0].bytes = 301; },
       [](Plan& plan) { plan.allocation.schedule.back() = 1; },
       [](Plan& plan) { plan.allocation.schedule.back() = 4; },
-      [](Plan& plan) { plan.allocation.layers[0].code.density = 0; },
-      [](Plan& plan) { plan.allocation.layers[0].code.field = Field{16}; },
-      [](Plan& plan) { plan.allocation.layers[0].code.groups = 0; },
-      [](Plan& plan) { plan.allocation.layers[0].code.groups = 4; },
-      [](Plan& plan) { plan.allocation.layers[0].code.globals = 1; },
-      [](Plan& plan) { plan.allocation.layers[0].code = {.groups = 2, .globals = 7}; },
-      [](Plan& plan) { plan.allocation.layers[0].code = {.density = 0.5, .groups = 2}; },
-      [](Plan& plan) { plan.allocation.layers[0].code.shuffled = true; },
+      [](Plan& plan) { plan.allocation.layers[0].code = RandomCode{.density = 0}; },
+      [](Plan& plan) { plan.allocation.layers[0].code = RandomCode{Field{16}}; },
+      [](Plan& plan) { plan.allocation.layers[0].code = GroupedCode{.groups = 0}; },
+      [](Plan& plan) { plan.allocation.layers[0].code = GroupedCode{.groups = 4}; },
+      [](Plan& plan) { plan.allocation.layers[0].code = GroupedCode{.groups = 2, .globals = 7}; },
+      [](Plan& plan) { plan.allocation.layers[0].code = ShuffledCode(); },
       [](Plan& plan) { plan.allocation.layers[0].mode = 1; },
       [](Plan& plan) {
         plan.mode_bytes = {100, 101};
@@ -107,10 +106,29 @@ TEST(Plan, OneThatContradictsItselfIsRefused) {
       [](Plan& plan) { plan.mode_bytes = {0}; },
   };
   for (const auto make_mistake : mistakes) {
-    Plan plan = some_plan();
-    make_mistake(plan);
-    EXPECT_THAT([&] { parse_plan(serialize(plan)); }, is_refused_for("contradicts"));
+    for (Plan plan : {some_plan(4), some_plan()}) {
+      make_mistake(plan);
+      EXPECT_THAT([&] { parse_plan(serialize(plan)); }, is_refused_for("contradicts"));
+    }
   }
+}
+
+TEST(Plan, OfTodayHasNoRetiredCode) {
+  for (const LayerCode& code : {LayerCode(GroupedCode{2}), LayerCode(RoundCode{1, 2})}) {
+    const MadeUpSegment segment({{250, 6, code}}, 100);
+    EXPECT_TRUE(is_consistent(segment.in_version(4).plan));
+    EXPECT_FALSE(is_consistent(segment.in_version(kCodingVersion).plan));
+  }
+}
+
+TEST(Plan, WithNumbersThatItsCodeHasNoUseForIsRefused) {
+  constexpr std::size_t kFirstLayersGlobals = 63;
+  std::string stored = serialize(some_plan());
+  stored.resize(stored.size() - sizeof(std::uint64_t));
+  ++stored[kFirstLayersGlobals];
+  const std::uint64_t check = checksum(as_bytes(stored)).low;
+  stored.append(reinterpret_cast<const char*>(&check), sizeof check);
+  EXPECT_THAT([&] { parse_plan(stored); }, is_refused_for("damaged"));
 }
 
 }  // namespace

@@ -8,8 +8,6 @@
 #include <numeric>
 #include <vector>
 
-#include "core/coding/shuffled_code.h"
-
 namespace layercast {
 namespace {
 
@@ -47,7 +45,8 @@ class Hypergeometric {
 
 class Bound {
  public:
-  explicit Bound(const LayerAllocation& layer) : k_(layer.source_packets), w_(layer.code.weight) {
+  explicit Bound(const LayerAllocation& layer)
+      : k_(layer.source_packets), w_(std::get<ShuffledCode>(layer.code).weight) {
     const int repairs = layer.packets - k_;
     for (int i = 1; i <= k_; ++i) log_factorial_.push_back(log_factorial_.back() + std::log(i));
     for (int x = 0; x <= std::min(kSpare, repairs); ++x) {
@@ -56,7 +55,8 @@ class Bound {
       most_lost_ = std::max(most_lost_, lost.high);
     }
     for (int heard = fewest_lost_; heard <= std::min(most_lost_ + kSpare, repairs); ++heard) {
-      const Hypergeometric& dense = dense_.emplace_back(repairs, layer.code.globals, heard);
+      const Hypergeometric& dense =
+          dense_.emplace_back(repairs, std::get<ShuffledCode>(layer.code).globals, heard);
       fewest_dense_ = std::min(fewest_dense_, dense.low);
       most_dense_ = std::max(most_dense_, dense.high);
     }
@@ -163,7 +163,7 @@ double bound_over_law(const LayerAllocation& layer) {
   double bound = 1;  // Another packet cannot lower the rank.
   for (int spare = 0; const double failure : Bound(layer).failures()) {
     bound = std::min(bound, failure);
-    const double law = shuffled_failure(layer.source_packets, spare++, layer.code.sturdy);
+    const double law = layer.failure_by_count(spare++);
     if (law < 1) worst = std::max(worst, bound / law);
   }
   return worst;

@@ -1,4 +1,4 @@
-#include "core/coding/shuffled_code.h"
+#include "core/coding/codes/shuffled_code.h"
 
 #include <gmock/gmock.h>
 
@@ -7,9 +7,10 @@
 #include <numeric>
 #include <set>
 
+#include "core/coding/code_record.h"
 #include "core/coding/decoder.h"
-#include "core/coding/rows/xor_columns.h"
 #include "core/coding/shuffled_bound.h"
+#include "support/row_of.h"
 
 namespace layercast {
 namespace {
@@ -19,7 +20,7 @@ LayerAllocation layer_of(std::uint32_t sources, std::uint32_t packets, bool stur
 }
 
 TEST(ShuffledCode, TakesItsRowsFromTheLayersOwnCounts) {
-  EXPECT_EQ(shuffled_code(250, 342), (LayerCode{.weight = 25, .globals = 15, .shuffled = true}));
+  EXPECT_EQ(shuffled_code(250, 342), LayerCode(ShuffledCode{25, 15}));
   EXPECT_TRUE(layer_of(250, 342).is_valid());
   EXPECT_FALSE((LayerAllocation{250, 290, shuffled_code(250, 342)}.is_valid()));
   EXPECT_FALSE((LayerAllocation{100, 342, shuffled_code(250, 342)}.is_valid()));
@@ -37,13 +38,13 @@ TEST(ShuffledCode, IsDenseWhereXorRowsHaveNoRoomOrWereNotChecked) {
 }
 
 TEST(Law, IsItsFormulaAndFallsNoFurtherAfter64SparePackets) {
-  EXPECT_EQ(shuffled_failure(250, -1), 1);
-  EXPECT_EQ(shuffled_failure(10'000, 0), 1);
+  EXPECT_EQ(ShuffledCode().failure(250, -1), 1);
+  EXPECT_EQ(ShuffledCode().failure(10'000, 0), 1);
   for (const int x : {0, 1, 7, 64}) {
     const double law = std::pow(256, -x) / 255 + 250 / 1600.0 * std::pow(0.75, x) / (x + 2);
-    EXPECT_NEAR(shuffled_failure(250, x) / law, 1, 1e-12);
+    EXPECT_NEAR(ShuffledCode().failure(250, x) / law, 1, 1e-12);
   }
-  EXPECT_EQ(shuffled_failure(250, 1000), shuffled_failure(250, 64));
+  EXPECT_EQ(ShuffledCode().failure(250, 1000), ShuffledCode().failure(250, 64));
 }
 
 // Every outcome occurred, and Pearson's statistic is within four deviations of its mean.
@@ -58,7 +59,7 @@ void expect_uniform(const std::map<Key, int>& counts, std::size_t outcomes, doub
 
 TEST(Shuffle, PutsAnyTwoPacketsInAnyTwoSlotsAlike) {
   const LayerAllocation layer = layer_of(24, 48);
-  ASSERT_TRUE(layer.code.shuffled);
+  ASSERT_TRUE(layer.has_count_law());
   constexpr int kDraws = 50'000;
   std::array<std::map<std::pair<int, int>, int>, 2> counts;
   for (std::uint32_t segment = 0; segment < kDraws; ++segment) {
@@ -73,13 +74,16 @@ TEST(Shuffle, PutsAnyTwoPacketsInAnyTwoSlotsAlike) {
 }
 
 TEST(ShuffledRows, AreAnySetAlikeAndEachFollowsFromItsOwnHeader) {
-  const RepairParameters code{.seed = 7, .weight = 4, .shuffled = true};
+  const RepairParameters code{7, ShuffledRows{4}};
   constexpr int kDraws = 20'000;
-  XorColumns rows(code, 9);
+  std::vector<std::uint32_t> numbers(kDraws);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  std::vector<std::uint32_t> all;
+  code.draw_xor(9, numbers, all);
   std::map<std::set<std::uint32_t>, int> counts;
   for (std::uint32_t row = 0; row < kDraws; ++row) {
-    const std::span<const std::uint32_t> columns = rows.of(row);
-    ASSERT_TRUE(std::ranges::equal(columns, XorColumns(code, 9).of(row)));
+    const std::span<const std::uint32_t> columns = std::span(all).subspan(std::size_t{4} * row, 4);
+    ASSERT_TRUE(std::ranges::equal(columns, xor_row_of(code, row, 9)));
     ++counts[{columns.begin(), columns.end()}];
   }
   expect_uniform(counts, 126, kDraws);
@@ -113,8 +117,7 @@ bool has_full_rank(const LayerAllocation& layer, const RepairParameters& code,
       repair_roles.push_back(roles[slot]);
     }
   }
-  std::ranges::sort(repair_roles, {},
-                    [](const auto& role) { return std::pair(role.kind, role.index); });
+  std::ranges::sort(repair_roles);
   RepairRows rows;
   rows.reset(code, sources.size());
   for (const PacketRole& role : repair_roles) rows.add(role);
@@ -132,7 +135,8 @@ bool has_full_rank(const LayerAllocation& layer, const RepairParameters& code,
 
 // The law's mean, with room for the chance of a sample.
 double most_failures(const LayerAllocation& layer, std::uint32_t spare, std::uint32_t draws) {
-  const double law = shuffled_failure(layer.source_packets, spare, layer.code.sturdy);
+  const double law =
+      ShuffledCode{.sturdy = record_of(layer.code).sturdy}.failure(layer.source_packets, spare);
   return draws * law + 3.5 * std::sqrt(draws * law * (1 - law)) + 1;
 }
 
@@ -200,7 +204,7 @@ TEST_P(Rule, KeepsTheProvenBoundWithinTheLaw) {
   for (std::uint32_t repairs = 1; sources + repairs <= 200'000; repairs = repairs * step + 1) {
     for (const bool sturdy : {false, true}) {
       const LayerAllocation layer = layer_of(sources, sources + repairs, sturdy);
-      if (!layer.code.shuffled) continue;
+      if (!layer.has_count_law()) continue;
       ++checked;
       EXPECT_LE(bound_over_law(layer), 1) << layer.packets << (sturdy ? ", sturdy" : "");
     }
@@ -214,7 +218,7 @@ INSTANTIATE_TEST_SUITE_P(Sources, Rule,
 
 TEST(ProvenBound, RefusesAnotherLayersRowsAndLighterOnes) {
   EXPECT_GT(bound_over_law({250, 290, shuffled_code(250, 342)}), 2);
-  EXPECT_GT(bound_over_law({250, 342, {.weight = 15, .globals = 15}}), 2);
+  EXPECT_GT(bound_over_law({250, 342, ShuffledCode{15, 15}}), 2);
 }
 
 }  // namespace

@@ -117,7 +117,8 @@ TEST(Phone, PlaysTheHighestRenditionThatItVerifies) {
 }
 
 TEST(Phone, RoundTripsLayersOfAwkwardSizes) {
-  for (const LayerCode code : {LayerCode{}, LayerCode{.copies = 0}, LayerCode{Field::kBinary, 0}}) {
+  for (const RandomCode code :
+       {RandomCode{}, RandomCode{.copies = 0}, RandomCode{Field::kBinary, 0}}) {
     Stage stage({{0, 0},
                  {1, 40, code},
                  {193, 40, code},
@@ -173,7 +174,7 @@ TEST(Phone, TellsWhatItLackedWhenOnePacketShort) {
 TEST(Phone, BlamesRankForASingularSetAndDecodesWithOnePacketMore) {
   int singular = 0;
   for (std::uint64_t seed = 1; seed <= 1500; ++seed) {  // One set in 255 is singular.
-    Stage stage({{400, 5, {.copies = 0}}}, 100, seed);
+    Stage stage({{400, 5, RandomCode{.copies = 0}}}, 100, seed);
     const PhoneAccount with_five = stage.tune().explain(0);
     stage.lose(4, 1);
     if (stage.play().layer == 1) continue;
@@ -207,7 +208,7 @@ TEST(Phone, CountsDuplicatesApartFromDependentPackets) {
 }
 
 TEST(Phone, TakesWhicheverCopyItHeard) {
-  Stage stage({{1000, 30, {.copies = 3}}});
+  Stage stage({{1000, 30, RandomCode{.copies = 3}}});
   stage.lose(2, 10);
   stage.lose(15, 10);
   EXPECT_EQ(stage.decoded(), stage.segment.layers);
@@ -246,10 +247,10 @@ TEST(Phone, FindsAFlippedBitInARepairPacketOnlyIfItUsesIt) {
 }
 
 TEST(Phone, SuffersItsOwnCorruptionInExactlyThePacketsThatItUses) {
-  for (const LayerCode code :
-       {LayerCode{}, LayerCode{.density = 0.3}, LayerCode{.groups = 20, .globals = 40},
-        LayerCode{.groups = 3, .globals = 90}, LayerCode{.weight = 4, .globals = 20},
-        LayerCode{.copies = 2, .weight = 3, .globals = 70}, kAnyShuffled}) {
+  for (const LayerCode& code : std::vector<LayerCode>{
+           RandomCode{}, RandomCode{.density = 0.3}, GroupedCode{.groups = 20, .globals = 40},
+           GroupedCode{.groups = 3, .globals = 90}, RoundCode{.weight = 4, .globals = 20},
+           RoundCode{.copies = 2, .weight = 3, .globals = 70}, kAnyShuffled}) {
     Stage stage({{2000, 120, code}});
     stage.channel = losing(0.3);
     stage.channel.corrupt = 0.02;
@@ -333,7 +334,7 @@ int false_layers_from_a_copied_flip(std::uint32_t version) {
   const std::vector<PacketRole> roles = made.plan.allocation.layers[0].roles_on_air(
       seed_of_layer(made.plan.seed, made.plan.segment, 1));
   const auto slot_of = [&](std::uint32_t source) {
-    return std::ranges::find(roles, PacketRole{PacketKind::kSource, 0, source}) - roles.begin();
+    return std::ranges::find(roles, PacketRole{PacketKind::kSource, source}) - roles.begin();
   };
   int false_layers = 0;
   for (std::uint32_t lost = 0; lost < kSources; ++lost) {
@@ -367,10 +368,11 @@ std::uint64_t digest_under_corruption(std::uint32_t version,
 }
 
 TEST(Phone, ChoosesThePacketsFromRoundsThatRelease050Did) {
-  EXPECT_EQ(digest_under_corruption(3, {{6000, 150, {.weight = 7, .globals = 6}},
-                                        {6000, 150, {.weight = 4, .globals = 12}},
-                                        {6000, 150, {.copies = 2, .weight = 9, .globals = 3}}}),
-            17355283763582948610U);
+  EXPECT_EQ(
+      digest_under_corruption(3, {{6000, 150, RoundCode{.weight = 7, .globals = 6}},
+                                  {6000, 150, RoundCode{.weight = 4, .globals = 12}},
+                                  {6000, 150, RoundCode{.copies = 2, .weight = 9, .globals = 3}}}),
+      17355283763582948610U);
 }
 
 TEST(Phone, ChoosesTheSameShuffledPacketsInEveryBuild) {
@@ -470,7 +472,7 @@ TEST(Phone, NeverReportsALayerFromMemoryThatWasOverwritten) {
 
 TEST(Phone, KeepsNothingOfTheSegmentBefore) {
   const Scenario scenario{.budget = 120, .groups = {{.phones = 50, .loss = losing(0.2)}}};
-  const LayerCode sparse{.density = 0.3};
+  const RandomCode sparse{.density = 0.3};
   const std::vector<std::vector<LayerWish>> segments{
       {{1000, 40}, {2000, 80, sparse}},
       {{1500, 60, sparse}, {0, 0}, {900, 60}},
@@ -478,8 +480,8 @@ TEST(Phone, KeepsNothingOfTheSegmentBefore) {
       {{3000, 120}},
       {{5000, 120, kAnyShuffled}},
       {{3000, 120, kAnyShuffled}},
-      {{3000, 70, {.weight = 6, .globals = 9}}, {1000, 50, {.weight = 3}}},
-      {{2000, 120, {.copies = 2, .weight = 4, .globals = 9}}},
+      {{3000, 70, RoundCode{.weight = 6, .globals = 9}}, {1000, 50, RoundCode{.weight = 3}}},
+      {{2000, 120, RoundCode{.copies = 2, .weight = 4, .globals = 9}}},
   };
   Phones phones(scenario);
   for (std::uint32_t segment = 0; segment < segments.size(); ++segment) {
@@ -496,7 +498,7 @@ TEST(Phone, KeepsNothingOfTheSegmentBefore) {
 
 TEST(Phone, DecodesLayersWhosePacketsDifferInSize) {
   Stage stage(MadeUpSegment(
-      {{1000, 80, {.groups = 5, .globals = 9}, 1}, {3000, 40, {}, 0}, {900, 30, {}, 2}},
+      {{1000, 80, GroupedCode{.groups = 5, .globals = 9}, 1}, {3000, 40, {}, 0}, {900, 30, {}, 2}},
       {200, 33, 70}));
   stage.lose(3, 20);
   stage.lose(82, 5);
@@ -505,7 +507,7 @@ TEST(Phone, DecodesLayersWhosePacketsDifferInSize) {
 }
 
 TEST(Phone, BlamesRankWhereOneGroupIsShortAndAnotherHasRowsToSpare) {
-  Stage stage({{400, 8, {.groups = 2}}});
+  Stage stage({{400, 8, GroupedCode{.groups = 2}}});
   for (const std::uint32_t slot : {0, 2, 4}) stage.lose(slot, 1);
   EXPECT_EQ(stage.play(), (Outcome{0, Cause::kRank}));
   stage.lose(1, 1);
@@ -517,13 +519,13 @@ using Crowd = KernelTest;
 LAYERCAST_FOR_EACH_KERNEL(Crowd);
 
 TEST_P(Crowd, FaresTheSameOnAnyKernelAndWhoeverPlaysBeforeOrBeside) {
-  Stage stage({{2000, 60, {.copies = 2, .density = 0.2}},
-               {3000, 50, {.density = 0.25}},
-               {3000, 90, {.copies = 2, .weight = 5, .globals = 12}},
-               {6000, 104, {.weight = 9, .globals = 8}},
+  Stage stage({{2000, 60, RandomCode{.copies = 2, .density = 0.2}},
+               {3000, 50, RandomCode{.density = 0.25}},
+               {3000, 90, RoundCode{.copies = 2, .weight = 5, .globals = 12}},
+               {6000, 104, RoundCode{.weight = 9, .globals = 8}},
                {6000, 110, kAnyShuffled},
-               {3000, 54, {.groups = 4, .globals = 8}},
-               {3000, 46, {Field::kBinary}},
+               {3000, 54, GroupedCode{.groups = 4, .globals = 8}},
+               {3000, 46, RandomCode{Field::kBinary}},
                {4000, 56}});
   stage.channel = {IndependentLoss{{0.1, 0.45}}, 0.002};
   std::vector<Outcome> together(300);

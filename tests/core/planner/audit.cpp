@@ -368,7 +368,7 @@ std::vector<std::string> audit_closely(Scenario scenario, double times_smallest)
     if (std::abs(said - got.mean) > kErrors * got.error + kSampled * (1 - said) * said + more)
       faults.push_back(fmt::format("{} is {}, and decoders get {}", what, said, got.mean));
   };
-  if (assessment.limiting.allocation.layers.back().code.weight == 0)
+  if (!assessment.limiting.allocation.layers.back().has_count_law())
     faults.emplace_back("it has no XOR rows to check");
   const Share share = share_at(mean_loss(group.loss, 1), kManyPhones);
   const GroupPrediction& claim = assessment.groups.front();

@@ -175,7 +175,7 @@ TEST_P(SharedDraw, AboutAsManyRunsBreakAsTheRiskSays) {
   scenario.spread_ms = 0;
   scenario.groups[0].phones = 4 + seed % 2 * 8;
   scenario.budget = min_budget(scenario).value() + 1;
-  ASSERT_TRUE(plan_of(Planner(scenario)).allocation.layers[0].code.shuffled);
+  ASSERT_TRUE(plan_of(Planner(scenario)).allocation.layers[0].has_count_law());
   EXPECT_THAT(audit_risk(scenario), ::testing::IsEmpty());
 }
 

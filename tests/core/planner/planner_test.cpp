@@ -107,8 +107,8 @@ TEST(Planner, SendsTheCodeThatTheScenarioNames) {
   Scenario scenario = one_group({30, 60}, independent(0.1), 400);
   scenario.coding = {.scheme = Scheme::kPlain, .field = Field::kBinary, .density{0.5, 0.25}};
   const Allocation allocation = plan_of(Planner(scenario)).allocation;
-  EXPECT_EQ(allocation.layers[0].code, (LayerCode{Field::kBinary, 0, 0.5}));
-  EXPECT_EQ(allocation.layers[1].code, (LayerCode{Field::kBinary, 0, 0.25}));
+  EXPECT_EQ(allocation.layers[0].code, LayerCode(RandomCode{Field::kBinary, 0, 0.5}));
+  EXPECT_EQ(allocation.layers[1].code, LayerCode(RandomCode{Field::kBinary, 0, 0.25}));
 }
 
 TEST(Planner, EvaluatesOwnPacketsThatBreakAPromiseAndDoesNotRefuseThem) {

@@ -25,7 +25,7 @@ double variance_of(const Scenario& scenario, LayerCode code = {}) {
   return rare.unmet(0).variance;
 }
 
-constexpr LayerCode kPlainBinary{.field = Field::kBinary, .copies = 0};
+constexpr RandomCode kPlainBinary{.field = Field::kBinary, .copies = 0};
 
 TEST(RareMisses, SingularCoefficientsFailAllPhonesThatLoseNothing) {
   double regular = 1;

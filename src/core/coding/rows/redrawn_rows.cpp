@@ -4,9 +4,9 @@
 
 namespace layercast::inline coding {
 
-RedrawnRows::RedrawnRows(const RepairParameters& parameters, std::span<const std::uint32_t> numbers,
+RedrawnRows::RedrawnRows(const Coefficients& coefficients, std::span<const std::uint32_t> numbers,
                          std::uint32_t columns)
-    : parameters_(parameters),
+    : coefficients_(coefficients),
       numbers_(numbers),
       words_in_column_(divide_up(numbers.size(), 64)),
       bits_(columns * words_in_column_),
@@ -21,7 +21,7 @@ RedrawnRows::RedrawnRows(const RepairParameters& parameters, std::span<const std
 
 std::span<const Coefficient> RedrawnRows::row(std::uint32_t row) {
   row_.clear();
-  draw_sparse_coefficients(parameters_, numbers_[row], counts_.size(), row_);
+  coefficients_.draw_sparse(numbers_[row], counts_.size(), row_);
   return row_;
 }
 

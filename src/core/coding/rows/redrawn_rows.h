@@ -13,7 +13,7 @@ namespace layercast::inline coding {
 class RedrawnRows {
  public:
   // Keeps a view of `numbers`.
-  RedrawnRows(const RepairParameters& parameters, std::span<const std::uint32_t> numbers,
+  RedrawnRows(const Coefficients& coefficients, std::span<const std::uint32_t> numbers,
               std::uint32_t columns);
 
   // Each is valid until its own next call.
@@ -23,7 +23,7 @@ class RedrawnRows {
   std::size_t count_rows_with(std::uint32_t column) const { return counts_[column]; }
 
  private:
-  RepairParameters parameters_;
+  Coefficients coefficients_;
   std::span<const std::uint32_t> numbers_;
   std::size_t words_in_column_;
   std::vector<std::uint64_t> bits_;    // By column, then by row.

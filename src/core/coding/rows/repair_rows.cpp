@@ -7,17 +7,17 @@
 
 namespace layercast::inline coding {
 
-void SparseRows::draw(const RepairParameters& parameters, std::span<const std::uint32_t> numbers,
+void SparseRows::draw(const Coefficients& coefficients, std::span<const std::uint32_t> numbers,
                       std::uint32_t columns, Scratch scratch) {
   constexpr double kMostLeanEntries = 8000;
   const double expected =
-      parameters.density / RepairParameters::kDensityUnits * numbers.size() * columns;
+      coefficients.density / Coefficients::kDensityUnits * numbers.size() * columns;
   const bool too_many = scratch == Scratch::kLean && expected > kMostLeanEntries;
   if (too_many) *this = {};
   row_count_ = numbers.size();
   column_count_ = columns;
   if (too_many) {
-    redrawn_.emplace(parameters, numbers, columns);
+    redrawn_.emplace(coefficients, numbers, columns);
     return;
   }
   redrawn_.reset();
@@ -28,7 +28,7 @@ void SparseRows::draw(const RepairParameters& parameters, std::span<const std::u
   entries_.reserve(kMargin * expected);
   row_starts_.assign(1, 0);
   for (const std::uint32_t number : numbers) {
-    draw_sparse_coefficients(parameters, number, columns, entries_);
+    coefficients.draw_sparse(number, columns, entries_);
     row_starts_.push_back(entries_.size());
   }
   index_columns(columns);
@@ -55,13 +55,9 @@ void RepairRows::reset(const RepairParameters& parameters, std::uint32_t columns
   is_drawn_ = false;
 }
 
-void RepairRows::add(const PacketRole& role) {
+void RepairRows::add(PacketRole role) {
   kinds_.push_back(role.kind);
-  numbers_.push_back(role.number());
-}
-
-PacketRole RepairRows::role(std::uint32_t row) const {
-  return PacketRole::numbered(kinds_[row], numbers_[row]);
+  numbers_.push_back(role.index);
 }
 
 const std::uint8_t* RepairRows::dense(std::uint32_t row) {
@@ -69,20 +65,20 @@ const std::uint8_t* RepairRows::dense(std::uint32_t row) {
   Bytes& coefficients = dense_[row];
   if (coefficients.empty()) {
     coefficients.resize(columns_);
-    draw_row(parameters_, role(row), coefficients);
+    parameters_.draw(role(row), coefficients);
   }
   return coefficients.data();
 }
 
-bool RepairRows::suits_peeling() const {
+bool RepairRows::suits_peeling(const Coefficients& coefficients) const {
   constexpr double kMaxEntries = 1 << 23;
-  const double density = parameters_.density / RepairParameters::kDensityUnits;
-  return parameters_.density != RepairParameters::kDense && density <= kMaxPeeledDensity &&
+  const double density = coefficients.density / Coefficients::kDensityUnits;
+  return coefficients.density != Coefficients::kDense && density <= kMaxPeeledDensity &&
          density * numbers_.size() * columns_ <= kMaxEntries;
 }
 
-const SparseRows& RepairRows::sparse(Scratch scratch) {
-  if (!is_drawn_) sparse_.draw(parameters_, numbers_, columns_, scratch);
+const SparseRows& RepairRows::sparse(const Coefficients& coefficients, Scratch scratch) {
+  if (!is_drawn_) sparse_.draw(coefficients, numbers_, columns_, scratch);
   is_drawn_ = true;
   return sparse_;
 }

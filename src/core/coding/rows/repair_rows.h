@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "core/coding/rows/coefficients.h"
+#include "core/coding/code.h"
 #include "core/coding/rows/redrawn_rows.h"
 #include "core/coding/rows/xor_matrix.h"
 #include "core/coding/scratch.h"
@@ -23,7 +23,7 @@ inline constexpr double kMaxPeeledDensity = 0.4;
 class SparseRows {
  public:
   // Keeps a view of `numbers`.
-  void draw(const RepairParameters& parameters, std::span<const std::uint32_t> numbers,
+  void draw(const Coefficients& coefficients, std::span<const std::uint32_t> numbers,
             std::uint32_t columns, Scratch scratch);
 
   std::size_t rows() const { return row_count_; }
@@ -63,8 +63,8 @@ class RepairRows {
   void reset(const RepairParameters& parameters, std::uint32_t columns);
 
   // The next row is that of this repair packet. XOR rows must come after all others.
-  void add(const PacketRole& role);
-  PacketRole role(std::uint32_t row) const;
+  void add(PacketRole role);
+  PacketRole role(std::uint32_t row) const { return {kinds_[row], numbers_[row]}; }
 
   const RepairParameters& parameters() const { return parameters_; }
 
@@ -72,10 +72,10 @@ class RepairRows {
   const std::uint8_t* dense(std::uint32_t row);
 
   // Whether skipping the zeros pays, and the other entries are few enough to hold at once.
-  bool suits_peeling() const;
+  bool suits_peeling(const Coefficients& coefficients) const;
 
-  // All rows. No row may be added afterwards.
-  const SparseRows& sparse(Scratch scratch);
+  // All rows, in the random code. No row may be added afterwards.
+  const SparseRows& sparse(const Coefficients& coefficients, Scratch scratch);
   // The XOR rows, likewise.
   const XorMatrix& xor_matrix() {
     if (!is_drawn_) draw_xor_rows();

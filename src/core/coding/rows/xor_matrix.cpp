@@ -3,21 +3,15 @@
 #include <algorithm>
 #include <numeric>
 
-#include "core/coding/rows/xor_columns.h"
-
 namespace layercast::inline coding {
 
 void XorMatrix::draw(const RepairParameters& parameters, std::uint32_t columns,
                      std::uint32_t first_row, std::span<const std::uint32_t> numbers) {
   columns_ = columns;
-  weight_ = parameters.weight;
+  weight_ = parameters.weight();
   first_row_ = first_row;
   end_row_ = first_row + numbers.size();
-  columns_by_row_.resize(numbers.size() * weight_);
-  XorColumns drawn(parameters, columns);
-  for (auto out = columns_by_row_.begin(); const std::uint32_t number : numbers) {
-    out = std::ranges::copy(drawn.of(number), out).out;
-  }
+  parameters.draw_xor(columns, numbers, columns_by_row_);
   index_columns();
   index_bands(numbers);
 }

@@ -6,9 +6,11 @@
 #include <span>
 #include <vector>
 
-#include "core/coding/rows/coefficients.h"
+#include "core/coding/code.h"
 
 namespace layercast::inline coding {
+
+inline constexpr std::uint32_t kMaxXorWeight = 0xffff;
 
 // A count of 1 in the low 20 bits, a column in the next 20, and then a row. So a sum of entries
 // counts them, and a sum of one names it.

@@ -10,7 +10,8 @@ class XorDecoder {
   explicit XorDecoder(DecodeContext& context)
       : context_(context), batch_(context.kernel, context.allowed) {}
 
-  void decode(RepairRows& rows);
+  // It uses only the rows on offer, which are some of those heard.
+  void decode(RepairRows& rows, std::span<const std::uint32_t> offered);
 
  private:
   DecodeContext& context_;

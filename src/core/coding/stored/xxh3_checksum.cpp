@@ -4,8 +4,8 @@
 
 namespace layercast::inline coding {
 
-Checksum xxh3_checksum(ByteView layer, std::uint32_t packet_bytes, std::uint32_t coding_version) {
-  if (coding_version < 3) return checksum(layer);
+Checksum xxh3_checksum(ByteView layer, std::uint32_t packet_bytes, std::uint32_t header_version) {
+  if (header_version < 3) return checksum(layer);
   constexpr std::size_t kStripeBytes = 64;
   constexpr std::size_t kTrailerBytes = 256;
   const std::size_t packets = divide_up(layer.size(), packet_bytes);

@@ -17,9 +17,8 @@ float chance_of_dependency(const PlacedLayer& layer, const PathOutcomes& outcome
   const LayerAllocation& its = layer.allocation;
   const std::int32_t spare = outcomes.spare[path];
   if (spare < 0) return 0;
-  if (!its.code.shuffled) return outcomes.failure[path];
-  return static_cast<float>(
-      shuffled_failure_if_lost(its, its.packets - its.source_packets - spare));
+  if (!its.has_count_law()) return outcomes.failure[path];
+  return static_cast<float>(failure_if_lost(its, its.packets - its.source_packets - spare));
 }
 
 }  // namespace

@@ -81,7 +81,7 @@ Odds Evaluator::odds_of(std::span<const LayerResult> results) {
 Certainty certainty_of(std::span<const LayerResult> results) {
   if (std::ranges::any_of(results, &LayerResult::is_sampled)) return Certainty::kSampled;
   const auto rests_on_law = [](const LayerResult& result) {
-    return result.layer->allocation.code.shuffled && result.exact > kSmallChance;
+    return result.layer->allocation.has_count_law() && result.exact > kSmallChance;
   };
   return std::ranges::any_of(results, rests_on_law) ? Certainty::kBound : Certainty::kExact;
 }

@@ -4,14 +4,13 @@
 #include <array>
 #include <limits>
 
-#include "core/coding/shuffled_code.h"
 #include "core/planner/probability/likely_rank.h"
 
 namespace layercast::inline planner {
 namespace {
 
 // With so many spare rows, a singular system has a chance below 1e-12.
-std::uint32_t ample_spare(const LayerCode& code) {
+std::uint32_t ample_spare(const RandomCode& code) {
   if (code.density < 1) return std::numeric_limits<std::int32_t>::max();
   return code.field == Field::kBinary ? 40 : 5;
 }
@@ -21,7 +20,7 @@ void judge_by_law(const PathBatch& batch, const PlacedLayer& layer, std::int32_t
   const std::uint32_t sources = layer.allocation.source_packets;
   std::array<float, kLawSpare + 2> law;
   for (std::int64_t spare = -1; float& failure : law)
-    failure = static_cast<float>(shuffled_failure(sources, spare++, layer.allocation.code.sturdy));
+    failure = static_cast<float>(layer.allocation.failure_by_count(spare++));
   const PerLane<std::int32_t> heard = count_set(batch.heard, layer.slots);
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
     spares[lane] = heard[lane] - static_cast<std::int32_t>(sources);
@@ -31,7 +30,7 @@ void judge_by_law(const PathBatch& batch, const PlacedLayer& layer, std::int32_t
 
 void judge_by_rank(const PathBatch& batch, const PlacedLayer& layer, auto& rank,
                    std::int32_t* spares, float* failures) {
-  const std::uint32_t ample = ample_spare(layer.allocation.code);
+  const std::uint32_t ample = ample_spare(layer.allocation.as_random());
   const auto needed = static_cast<std::int32_t>(layer.allocation.source_packets);
   const PerLane<std::int32_t> sources = count_set(batch.heard, layer.source_slots());
   const PerLane<std::int32_t> rows = count_set(batch.heard, layer.row_slots());
@@ -50,9 +49,9 @@ void judge_by_rank(const PathBatch& batch, const PlacedLayer& layer, auto& rank,
 PathOutcomes::PathOutcomes(std::span<const PathBatch> batches, const PlacedLayer& layer,
                            SparseOdds sparse)
     : spare(batches.size() * kLanes), failure(spare.size()) {
-  const LayerCode& code = layer.allocation.code;
+  const RandomCode code = layer.allocation.as_random();
   for (std::size_t first = 0; const PathBatch& batch : batches) {
-    if (code.shuffled) {
+    if (layer.allocation.has_count_law()) {
       judge_by_law(batch, layer, &spare[first], &failure[first]);
     } else if (sparse == SparseOdds::kLikely && layer.is_sparse()) {
       judge_by_rank(batch, layer, LikelyRankOdds::of(code), &spare[first], &failure[first]);

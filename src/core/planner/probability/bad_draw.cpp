@@ -4,9 +4,9 @@
 #include <numeric>
 #include <vector>
 
-#include "core/coding/shuffled_code.h"
+#include "core/coding/code_record.h"
+#include "core/coding/codes/rank_odds.h"
 #include "core/planner/probability/chance.h"
-#include "core/planner/probability/rank.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -36,27 +36,27 @@ struct Binomial {
 
 }  // namespace
 
-double shuffled_failure_if_lost(const LayerAllocation& layer, std::uint32_t lost) {
-  const std::uint32_t sources = layer.source_packets;
+double failure_if_lost(const LayerAllocation& layer, std::uint32_t lost) {
   const double by_law =
-      shuffled_failure(sources, std::int64_t{layer.packets} - lost - sources, layer.code.sturdy);
-  if (lost > layer.code.globals) return by_law;
-  return std::min(by_law, RankOdds::of({}).failure(lost, layer.code.globals));
+      layer.failure_by_count(std::int64_t{layer.packets} - lost - layer.source_packets);
+  const std::uint32_t dense = record_of(layer.code).globals;
+  return lost > dense ? by_law : std::min(by_law, RankOdds::of({}).failure(lost, dense));
 }
 
 double chance_of_bad_draw(const LayerAllocation& layer, double loss) {
-  if (layer.code.shuffled) {
+  if (layer.has_count_law()) {
     const Binomial losses(layer.packets, loss);
     const std::uint32_t most = std::min(losses.last(), layer.packets - layer.source_packets);
     double failure = 0;
     for (std::uint32_t lost = losses.first; lost <= most; ++lost)
-      failure += losses.at(lost) * shuffled_failure_if_lost(layer, lost);
+      failure += losses.at(lost) * failure_if_lost(layer, lost);
     return failure;
   }
-  const std::uint32_t sources = std::min(layer.packets, layer.code.copies * layer.source_packets);
-  const Binomial missing(layer.source_packets, whole_power(loss, layer.code.copies));
+  const RandomCode code = layer.as_random();
+  const std::uint32_t sources = std::min(layer.packets, code.copies * layer.source_packets);
+  const Binomial missing(layer.source_packets, whole_power(loss, code.copies));
   const Binomial repair(layer.packets - sources, 1 - loss);
-  RankOdds& odds = RankOdds::of(layer.code);
+  RankOdds& odds = RankOdds::of(code);
   if (odds.failure(missing.last(), repair.first) == 0) return 0;
   double failure = 0;
   for (std::uint32_t lost = missing.first; lost <= missing.last(); ++lost) {

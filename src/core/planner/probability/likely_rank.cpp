@@ -16,7 +16,7 @@ constexpr double kTightBelow = 0.03;
 
 class RandomMatrix {
  public:
-  RandomMatrix(const LayerCode& code, std::uint32_t unknowns, std::uint32_t rows)
+  RandomMatrix(const RandomCode& code, std::uint32_t unknowns, std::uint32_t rows)
       : code_(code),
         unknowns_(unknowns),
         rows_(rows),
@@ -59,7 +59,7 @@ class RandomMatrix {
   }
 
   const Kernel& kernel_ = *usable_kernels().front();
-  LayerCode code_;
+  RandomCode code_;
   std::uint32_t unknowns_;
   std::uint32_t rows_;
   std::size_t lines_;
@@ -69,7 +69,7 @@ class RandomMatrix {
 
 }  // namespace
 
-LikelyRankOdds& LikelyRankOdds::of(const LayerCode& code) {
+LikelyRankOdds& LikelyRankOdds::of(const RandomCode& code) {
   thread_local std::map<std::tuple<Field, double, bool>, LikelyRankOdds> by_code;
   return by_code.try_emplace({code.field, code.density, code.copies == 0}, code).first->second;
 }

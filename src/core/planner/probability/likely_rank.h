@@ -6,17 +6,17 @@
 #include <vector>
 
 #include "core/coding/code.h"
-#include "core/planner/probability/rank.h"
+#include "core/coding/codes/rank_odds.h"
 
 namespace layercast::inline planner {
 
 // One object serves one thread.
 class LikelyRankOdds {
  public:
-  explicit LikelyRankOdds(const LayerCode& code) : code_(code), bound_(RankOdds::of(code)) {}
+  explicit LikelyRankOdds(const RandomCode& code) : code_(code), bound_(RankOdds::of(code)) {}
 
   // This thread's object for the code.
-  static LikelyRankOdds& of(const LayerCode& code);
+  static LikelyRankOdds& of(const RandomCode& code);
 
   // The bound, where that is small and so tight, or where the matrix is too large to try often.
   double failure(std::uint32_t unknowns, std::uint32_t rows);
@@ -24,7 +24,7 @@ class LikelyRankOdds {
  private:
   std::vector<double> try_matrices(std::uint32_t unknowns) const;
 
-  LayerCode code_;
+  RandomCode code_;
   RankOdds& bound_;
   std::vector<std::vector<double>> known_;  // By unknowns and spare rows. Empty: not yet tried.
 };

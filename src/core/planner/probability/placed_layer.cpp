@@ -6,7 +6,7 @@ namespace layercast::inline planner {
 
 PlacedLayer::PlacedLayer(const LayerAllocation& layer, std::vector<std::uint32_t> its_slots)
     : allocation(layer), slots(std::move(its_slots)) {
-  if (layer.code.copies > 0 && !layer.code.shuffled)
+  if (layer.as_random().copies > 0 && !layer.has_count_law())
     sources = std::min<std::size_t>(layer.source_packets, slots.size());
 }
 

@@ -19,7 +19,7 @@ struct PlacedLayer {
   std::span<const std::uint32_t> source_slots() const { return std::span(slots).first(sources); }
   std::span<const std::uint32_t> row_slots() const { return std::span(slots).subspan(sources); }
   // With a `density` of the user's, which no recursion follows.
-  bool is_sparse() const { return allocation.code.density < 1; }
+  bool is_sparse() const { return allocation.as_random().density < 1; }
 
   PlacedLayer without(const auto& is_lost) const {
     PlacedLayer left = *this;

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "core/base/parallel.h"
-#include "core/coding/shuffled_code.h"
 #include "core/planner/evaluation/bad_draws.h"
 #include "core/planner/evaluation/run_reach.h"
 #include "core/planner/probability/run_risk.h"
@@ -24,7 +23,7 @@ std::vector<std::size_t> layers_to_gain(const PlannedRun& run) {
     const Split& split = run.split(index);
     for (std::size_t layer = 0; layer < work.size(); ++layer) {
       const std::uint32_t sources = problem.source_packets(its.sizes, layer, split.modes[layer]);
-      if (shuffled_code(sources, split.packets[layer]).shuffled)
+      if (ShuffledCode::of({sources, split.packets[layer]}))
         work[layer] += its.share * sources * sources;
     }
   }
@@ -225,7 +224,7 @@ CertifiedRun with_faster_codes(const CertifiedRun& dense, std::span<const double
   if (problem.scenario().coding.scheme != Scheme::kAuto) return dense;
   std::vector<std::size_t> layers = layers_to_gain(*dense.run);
   std::erase_if(layers,
-                [&](std::size_t layer) { return problem.plain_code(layer) != LayerCode{}; });
+                [&](std::size_t layer) { return problem.plain_code(layer) != RandomCode{}; });
   if (layers.empty()) return dense;
   CodeTrials trials(dense, layers);
   CertifiedRun best = dense;

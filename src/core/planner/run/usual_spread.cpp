@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "core/coding/cost.h"
-#include "core/coding/shuffled_code.h"
 
 namespace layercast::inline planner {
 namespace {

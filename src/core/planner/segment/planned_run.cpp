@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "core/base/random.h"
+#include "core/coding/code_record.h"
 #include "core/planner/probability/chance.h"
 
 namespace layercast::inline planner {
@@ -56,8 +57,10 @@ std::uint64_t PlannedRun::key() const {
   for (const Split& split : splits_) std::ranges::for_each(split.packets, take);
   const Allocation first = allocation(by_need_.back());
   std::ranges::for_each(first.schedule, take);
-  for (const LayerAllocation& layer : first.layers)
-    take((layer.code.weight + 1) * 1009 + layer.code.globals);
+  for (const LayerAllocation& layer : first.layers) {
+    const CodeRecord code = record_of(layer.code);
+    take((code.weight + 1) * 1009 + code.globals);
+  }
   return key;
 }
 

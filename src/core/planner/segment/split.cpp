@@ -10,7 +10,6 @@
 
 #include "core/base/bytes.h"
 #include "core/base/parallel.h"
-#include "core/coding/shuffled_code.h"
 #include "core/planner/segment/cost.h"
 
 namespace layercast::inline planner {
@@ -444,9 +443,8 @@ Allocation allocate(const Policy& policy, const Block& block, const LayerSizes& 
           divide_up(some[layer], problem.scenario().packet_bytes_in(mode)));
     };
     // The certificate of a cover's dense rows says nothing of a smaller segment's XOR rows.
-    const bool is_shuffled =
-        codes.shuffled[layer] &&
-        shuffled_code(sources_of(cover), packets, codes.sturdy[layer]).shuffled;
+    const bool is_shuffled = codes.shuffled[layer] &&
+                             ShuffledCode::of({sources_of(cover), packets}, codes.sturdy[layer]);
     const std::uint32_t sources = sources_of(sizes);
     allocation.layers.push_back({sources, packets,
                                  is_shuffled ? shuffled_code(sources, packets, codes.sturdy[layer])

@@ -6,11 +6,11 @@
 #include <numeric>
 
 #include "core/base/parallel.h"
+#include "core/coding/codes/rank_odds.h"
 #include "core/planner/channels/chain/recursion.h"
 #include "core/planner/channels/seat/echo_excess.h"
 #include "core/planner/channels/seat/seat_losses.h"
 #include "core/planner/probability/chance.h"
-#include "core/planner/probability/rank.h"
 #include "core/planner/sampling/path_set.h"
 #include "core/scenario/limits.h"
 
@@ -74,7 +74,7 @@ std::vector<double> sampled_without_radio(const UsedSlots& slots, Lane lane, std
 }
 
 // `fewer` has the chance of hearing fewer than each count, up to N + 1.
-double failure_of(const LayerCode& code, std::uint32_t sources, std::span<const double> fewer) {
+double failure_of(const RandomCode& code, std::uint32_t sources, std::span<const double> fewer) {
   const std::uint32_t packets = fewer.size() - 2;
   double failure = fewer[sources];
   // Most K lie far below or above all the counts that are likely.
@@ -99,7 +99,7 @@ double failure_of(const LayerCode& code, std::uint32_t sources, std::span<const 
 }
 
 // For each K from 1 to N + 2, from the chance of each count and EchoExcess::by_count().
-std::vector<float> log_hazards_of(const LayerCode& code, std::vector<double> fewer,
+std::vector<float> log_hazards_of(const RandomCode& code, std::vector<double> fewer,
                                   std::span<const double> excess) {
   const std::size_t packets = fewer.size() - 1;
   fewer.push_back(0);

@@ -345,7 +345,7 @@ TEST_F(ReceiverPoolTest, AReceiverOfOnePhoneKeepsUnderAMegabyteOfItsOwnWhateverI
   run.scenario.budget = 1010;
   run.scenario.video.sizes = {{1'000'000}};
   start();
-  MadeUpSegment all_coded({{1'000'000, 1010, {.copies = 0}}}, run.scenario.packet_bytes);
+  MadeUpSegment all_coded({{1'000'000, 1010, RandomCode{.copies = 0}}}, run.scenario.packet_bytes);
   air(all_coded.plan.segment, all_coded.encode());
   expect_outcomes({{1, Cause::kNone}});
   EXPECT_TRUE(soon([] { return std::stoi(status_of(receivers().at(0), "RssAnon")) < 900; }));

@@ -7,7 +7,6 @@
 #include <numeric>
 
 #include "core/coding/encoder.h"
-#include "core/coding/shuffled_code.h"
 #include "core/phone/phone.h"
 #include "core/planner/measures.h"
 #include "core/planner/scenarios.h"
@@ -31,15 +30,15 @@ LossModel every_nth_lost(std::size_t period, double interval_ms) {
 }
 
 TEST(BadDraw, WithoutLossASingularMatrixFailsEveryone) {
-  const Clump draws =
-      draws_of({.source_packets = 20, .packets = 20, .code{.copies = 0}}, independent(0));
+  const Clump draws = draws_of(
+      {.source_packets = 20, .packets = 20, .code = RandomCode{.copies = 0}}, independent(0));
   EXPECT_NEAR(draws.fraction, 3.92151e-3, 1e-7);
   EXPECT_EQ(draws.share, 1);
 }
 
 TEST(BadDraw, AnUncoveredPacketFailsThoseWhoLostIt) {
-  const Clump draws =
-      draws_of({.source_packets = 20, .packets = 60, .code{.density = 0.2}}, independent(0.05));
+  const Clump draws = draws_of(
+      {.source_packets = 20, .packets = 60, .code = RandomCode{.density = 0.2}}, independent(0.05));
   EXPECT_NEAR(draws.fraction / draws.share, 20 * std::pow(0.8, 40), 3e-4);
   EXPECT_NEAR(draws.share, 0.05, 0.003);
 }
@@ -65,9 +64,9 @@ TEST(BadDraw, KeepsXorRowsFromATraceWithFewPatternsUnlessPacketsAbound) {
     const Planner planner(scenario);
     const Plan unforeseen =
         planner.promised_plan(1, 0, std::array{Bytes(16 * sources - 1)}).value();
-    EXPECT_EQ(unforeseen.allocation.layers[0].code.shuffled, sources == 200);
+    EXPECT_EQ(unforeseen.allocation.layers[0].has_count_law(), sources == 200);
     const Assessment assessment = assess(planner);
-    EXPECT_EQ(assessment.limiting.allocation.layers[0].code.shuffled, sources == 200);
+    EXPECT_EQ(assessment.limiting.allocation.layers[0].has_count_law(), sources == 200);
     EXPECT_LE(assessment.risk, kAcceptedRisk);
   }
 }
@@ -86,7 +85,7 @@ TEST(BadDraw, OfShuffledRowsFailsNoMorePairsOfRealPhonesThanItsClump) {
     scenario.coding = {.scheme = Scheme::kSystematic, .packets = {packets}};
     const std::vector<Bytes> layers = read_layers(scenario, 0);
     const LayerAllocation layer{60, packets, shuffled_code(60, packets)};
-    ASSERT_TRUE(layer.code.shuffled);
+    ASSERT_TRUE(layer.has_count_law());
     Plan plan{.run = 1,
               .packet_bytes = scenario.packet_bytes,
               .allocation{.layers{layer}, .schedule = std::vector<std::uint8_t>(packets, 1)}};

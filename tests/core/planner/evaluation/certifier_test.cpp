@@ -7,7 +7,6 @@
 #include <numeric>
 
 #include "core/base/random.h"
-#include "core/coding/shuffled_code.h"
 #include "core/planner/measures.h"
 #include "core/planner/report/assessment.h"
 #include "core/planner/scenarios.h"
@@ -39,7 +38,7 @@ struct OneLayer {
 
 LayerAllocation shuffled(std::uint32_t sources, std::uint32_t packets) {
   const LayerAllocation layer{sources, packets, shuffled_code(sources, packets)};
-  EXPECT_TRUE(layer.code.shuffled);
+  EXPECT_TRUE(layer.has_count_law());
   return layer;
 }
 
@@ -96,8 +95,9 @@ TEST(Certifier, BoundsEveryOffsetCloselyUnderHeavySharedFades) {
     LossModel loss = replay_of(lost, 25);
     loss.group_fades = {0.4, 60};
     if (seed % 2 == 1) loss.extra = {0.1, 0.1};
-    const OneLayer block({20, 130, {.field = seed % 4 < 2 ? Field::kBinary : LayerCode().field}},
-                         loss, AirWindows{500, 400});
+    const OneLayer block(
+        {20, 130, RandomCode{.field = seed % 4 < 2 ? Field::kBinary : Field::kBytes}}, loss,
+        AirWindows{500, 400});
     double worst = 0;
     for (double offset_ms = 0.013; offset_ms < 1000; offset_ms += 2.3)
       worst = std::max(worst, failure_at(block, offset_ms));
@@ -159,7 +159,7 @@ TEST(Certifier, NeverPassesXorRowsThatFailTooOften) {
     const std::vector<double> counts = exact_counts({block.phone(), 0}, block.slots);
     double failure = 0;
     for (std::int64_t spare = -400; const double chance : counts)
-      failure += chance * shuffled_failure(400, spare++);
+      failure += chance * ShuffledCode().failure(400, spare++);
     ASSERT_GT(failure, 1.3 * OneLayer({400, packets}, fades(0.03, 1)).bound(1)) << packets;
     EXPECT_NEAR(block.bound(0.7 * failure) / failure, 1, 1e-3) << packets;
     EXPECT_NEAR(block.bound(2 * failure) / failure, 1, 1e-3) << packets;

@@ -106,7 +106,7 @@ TEST_P(XorDecoders, ReachThePredictedShareNearTheSmallestBudget) {
   const Planner planner(scenario);
   const Assessment assessment = assess(planner);
   ASSERT_TRUE(assessment.feasible);
-  ASSERT_TRUE(assessment.limiting.allocation.layers[1].code.shuffled);
+  ASSERT_TRUE(assessment.limiting.allocation.layers[1].has_count_law());
   const double predicted = assessment.groups[0].mean_success;
   EXPECT_NEAR(measured_success(planner), predicted, four_errors_at(predicted));
 }
@@ -122,7 +122,7 @@ TEST(Predictions, HoldForXorRowsAndShapedSlotsInAirWindows) {
   scenario.budget = 700;
   const Planner planner(scenario);
   const Assessment assessment = assess(planner);
-  EXPECT_GT(assessment.limiting.allocation.layers[1].code.weight, 0);
+  EXPECT_TRUE(assessment.limiting.allocation.layers[1].has_count_law());
   const double predicted = assessment.groups[0].mean_success;
   EXPECT_NEAR(measured_success(planner), predicted, four_errors_at(predicted));
 }

@@ -1,8 +1,8 @@
 #include "core/planner/run/code_choice.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
-#include "core/coding/shuffled_code.h"
+#include "core/coding/code_record.h"
 #include "core/planner/measures.h"
 #include "core/planner/report/advice.h"
 #include "core/planner/report/assessment.h"
@@ -43,7 +43,7 @@ TEST(CodeChoice, CostsNoMoreBitrateWhereSizesVary) {
 
 bool is_all_shuffled(const Plan& plan) {
   return std::ranges::all_of(plan.allocation.layers,
-                             [](const LayerAllocation& layer) { return layer.code.shuffled; });
+                             [](const LayerAllocation& layer) { return layer.has_count_law(); });
 }
 
 TEST(CodeChoice, ShufflesOnTracesAndStepsInCoversAndForUnforeseenSizes) {
@@ -72,7 +72,7 @@ TEST(CodeChoice, TakesSlowerRowsOnlyInThePeakThatHasNoSlotToSpare) {
   for (const std::uint32_t segment : {0, 1}) {
     const Plan plan = plan_of(tower, segment);
     EXPECT_EQ(plan, plan_of(planner, segment));
-    const LayerCode& code = plan.allocation.layers[0].code;
+    const CodeRecord code = record_of(plan.allocation.layers[0].code);
     EXPECT_EQ(code.shuffled && !code.sturdy, segment == 0);
     EXPECT_LE(least_worst_failure(planner.scenario(), plan.allocation, scenario.groups[0]),
               1 - scenario.plan_for);
@@ -91,7 +91,8 @@ TEST(CodeChoice, KeepsTheSturdyGradeToTheLayersThatNeedIt) {
     EXPECT_LE(least_worst_failure(planner.scenario(), plan.allocation, scenario.groups[0]),
               1 - scenario.plan_for);
     const auto& layers = plan.allocation.layers;
-    mixed += is_all_shuffled(plan) && layers[0].code.sturdy != layers[1].code.sturdy;
+    mixed += is_all_shuffled(plan) &&
+             record_of(layers[0].code).sturdy != record_of(layers[1].code).sturdy;
   }
   EXPECT_GT(mixed, 0);
 }
@@ -121,10 +122,9 @@ TEST(CodeChoice, ASegmentIsDenseWhereItsCoverIs) {
   for (std::size_t index = 0; index < run.classes().size(); ++index) {
     const LayerAllocation layer = run.allocation(index).layers[0];
     const LayerSizes& cover = policy.cover_of(run.classes()[index].sizes);
-    if (shuffled_code(policy.problem().source_packets(cover, 0, 0), layer.packets).shuffled)
-      continue;
-    EXPECT_FALSE(layer.code.shuffled);
-    would_have_room += shuffled_code(layer.source_packets, layer.packets).shuffled;
+    if (ShuffledCode::of({policy.problem().source_packets(cover, 0, 0), layer.packets})) continue;
+    EXPECT_FALSE(layer.has_count_law());
+    would_have_room += ShuffledCode::of({layer.source_packets, layer.packets}).has_value();
   }
   EXPECT_GT(would_have_room, 0);
 }

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "core/base/bytes.h"
-#include "core/coding/shuffled_code.h"
 #include "core/planner/sampling/wide.h"
 
 namespace layercast::inline planner {
@@ -46,8 +45,7 @@ class Distribution {
       const double share = row(state)[high_];
       failure_ = 1;
       for (std::size_t lack = low_; lack <= high_; ++lack) {
-        const double more = shuffled_failure(
-            layer.source_packets, static_cast<std::int64_t>(lack - low_), layer.code.sturdy);
+        const double more = layer.failure_by_count(static_cast<std::int64_t>(lack - low_));
         row(state)[lack] = share * (std::exchange(failure_, more) - more);
       }
     }
@@ -186,7 +184,7 @@ std::optional<double> exact_failure(const PhoneChannel& channel, const UsedSlots
   if (packets < sources) return 1;
   if (channel.is_only_sampled()) return std::nullopt;
 
-  const bool by_law = layer.allocation.code.shuffled;
+  const bool by_law = layer.allocation.has_count_law();
   Distribution<double> distribution(channel, slots, by_law ? sources + kLawSpare : sources);
   if (by_law) distribution.lack_by_law(layer.allocation);
   const std::size_t widest = std::min<std::size_t>(sources, packets - sources + 1);
@@ -198,7 +196,7 @@ std::optional<double> exact_failure(const PhoneChannel& channel, const UsedSlots
 
   // So many of the first packets are sure to count.
   const std::size_t sure = by_law || layer.is_sparse() ? packets : layer.sources;
-  const std::vector<double> useless = useless_rows(layer.allocation.code.field);
+  const std::vector<double> useless = useless_rows(layer.allocation.as_random().field);
   in_widest_vectors([&](auto /*width*/) {
     for (std::size_t packet = 0; packet < packets && !distribution.is_settled(); ++packet) {
       if (packet > 0) distribution.wait(layer.slots[packet - 1], layer.slots[packet]);

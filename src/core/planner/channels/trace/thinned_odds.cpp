@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "core/coding/shuffled_code.h"
 #include "core/planner/channels/chain/recursion.h"
 #include "core/planner/probability/chance.h"
 
@@ -12,9 +11,10 @@ namespace {
 // By the packets heard, of whichever kind, until it is 0. Dense rows fail most often when they have
 // all the unknowns to find, and sparse ones may with any number.
 std::vector<double> failures_by_heard(const LayerAllocation& layer) {
-  RankOdds& rank = RankOdds::of(layer.code);
+  const RandomCode code = layer.as_random();
+  RankOdds& rank = RankOdds::of(code);
   const std::uint32_t sources = layer.source_packets;
-  const std::uint32_t fewest = layer.code.density < 1 && layer.code.copies > 0 ? 1 : sources;
+  const std::uint32_t fewest = code.density < 1 && code.copies > 0 ? 1 : sources;
   std::vector<double> failures(sources, 1);
   while (failures.size() <= layer.packets && failures.back() > 0) {
     const auto spare = static_cast<std::uint32_t>(failures.size()) - sources;
@@ -31,8 +31,7 @@ std::vector<double> failures_by_law(const LayerAllocation& layer, double floor) 
   const std::int64_t sources = layer.source_packets;
   std::vector<double> failures;
   for (std::int64_t heard = 0; heard <= sources + kLawSpare; ++heard)
-    failures.push_back(shuffled_failure(layer.source_packets, heard - sources, layer.code.sturdy) -
-                       floor);
+    failures.push_back(layer.failure_by_count(heard - sources) - floor);
   return failures;
 }
 
@@ -72,10 +71,9 @@ std::vector<double> under_fades(std::span<const double> failures, std::span<cons
 
 std::vector<double> failures_by_packets(const PlacedLayer& layer, double independent_loss) {
   const LayerAllocation& its = layer.allocation;
-  const double floor =
-      its.code.shuffled ? shuffled_failure(its.source_packets, kLawSpare, its.code.sturdy) : 0;
+  const double floor = its.has_count_law() ? its.failure_by_count(kLawSpare) : 0;
   std::vector<double> failures = under_independent_loss(
-      its.code.shuffled ? failures_by_law(its, floor) : failures_by_heard(its), independent_loss,
+      its.has_count_law() ? failures_by_law(its, floor) : failures_by_heard(its), independent_loss,
       layer.slots.size());
   for (double& failure : failures) failure += floor;
   return failures;
@@ -87,10 +85,10 @@ ThinnedOdds::ThinnedOdds(const UsedSlots& slots, const PhoneChannel& channel,
       sources_(static_cast<std::int32_t>(layer.sources)),
       rows_(static_cast<std::int32_t>(layer.row_slots().size())),
       is_sparse_(layer.is_sparse()),
-      rank_(&RankOdds::of(layer.allocation.code)),
+      rank_(&RankOdds::of(layer.allocation.as_random())),
       shares_fades_(std::ranges::any_of(channel.chains, &std::optional<TwoStateChain>::has_value)) {
   const bool is_thinned = channel.independent_loss > 0 || shares_fades_;
-  if (needed_ == 0 || (!is_thinned && !layer.allocation.code.shuffled)) return;
+  if (needed_ == 0 || (!is_thinned && !layer.allocation.has_count_law())) return;
   by_packets_ = failures_by_packets(layer, channel.independent_loss);
   if (!shares_fades_ || layer.slots.empty()) return;
   PhoneChannel fades = channel;

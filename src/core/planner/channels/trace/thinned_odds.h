@@ -7,9 +7,9 @@
 #include <cstdint>
 #include <vector>
 
+#include "core/coding/codes/rank_odds.h"
 #include "core/planner/channels/phone_channel.h"
 #include "core/planner/probability/placed_layer.h"
-#include "core/planner/probability/rank.h"
 
 namespace layercast::inline planner {
 

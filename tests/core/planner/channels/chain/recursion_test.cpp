@@ -2,8 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "core/coding/shuffled_code.h"
-#include "core/planner/probability/rank.h"
+#include "core/coding/codes/rank_odds.h"
 #include "core/planner/scenarios.h"
 
 namespace layercast {
@@ -37,14 +36,14 @@ double failure_by_enumeration(const GilbertElliott& chain, const LayerAllocation
         const bool hears = (heard >> number & 1) != 0;
         good *= hears ? 1 - chain.loss_good : chain.loss_good;
         bad *= hears ? 1 - chain.loss_bad : chain.loss_bad;
-        if (hears) layer.source_sent_as(number) ? --missing : ++repair;
+        if (hears) layer.role_of(number).kind == PacketKind::kSource ? --missing : ++repair;
         ++number;
       }
       const double turn = good * chain.p - bad * chain.r;
       good -= turn;
       bad += turn;
     }
-    failure += (good + bad) * RankOdds::of(layer.code).failure(missing, repair);
+    failure += (good + bad) * RankOdds::of(layer.as_random()).failure(missing, repair);
   }
   return failure;
 }
@@ -54,7 +53,7 @@ TEST(ExactOdds, EqualASumOverEveryPatternOfLoss) {
   for (const GilbertElliott chain : {GilbertElliott{0.05, 0.2, 0.03, 0.8}, {0.7, 0.9, 0, 1}}) {
     for (const Field field : {Field::kBinary, Field::kBytes}) {
       for (const std::uint8_t copies : {0, 1}) {
-        const LayerAllocation layer{5, 11, {field, copies}};
+        const LayerAllocation layer{5, 11, RandomCode{field, copies}};
         const double failure = failure_by_enumeration(chain, layer, slots);
         EXPECT_NEAR(odds_of({chain}, 40, layer, slots), failure, 1e-6 * failure);
       }
@@ -75,7 +74,8 @@ TEST(ExactOdds, BurstsBreakAPlanMadeForIndependentLoss) {
 }
 
 TEST(ExactOdds, SourcePacketsAloneAreSureWithoutLoss) {
-  EXPECT_EQ(odds_of(independent(0), 10, {10, 10, {Field::kBinary}}, spread_evenly(10, 10)), 0);
+  EXPECT_EQ(
+      odds_of(independent(0), 10, {10, 10, RandomCode{Field::kBinary}}, spread_evenly(10, 10)), 0);
   EXPECT_EQ(odds_of(independent(0), 10, {10, 9}, spread_evenly(9, 10)), 1);
 }
 
@@ -83,7 +83,7 @@ TEST(ExactOdds, SourcePacketsAloneAreSureWithoutLoss) {
 TEST(ExactOdds, OfTheShuffledCodeAreItsLawEvenWithoutLossAndPastItsFloor) {
   for (const std::uint32_t packets : {260, 280, 313, 314, 315, 900}) {
     const LayerAllocation layer{250, packets, shuffled_code(250, packets)};
-    const double law = shuffled_failure(250, packets - 250);
+    const double law = ShuffledCode().failure(250, packets - 250);
     EXPECT_NEAR(odds_of(independent(0), packets, layer, spread_evenly(packets, packets)) / law, 1,
                 1e-6)
         << packets;

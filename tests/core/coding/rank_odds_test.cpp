@@ -1,4 +1,4 @@
-#include "core/planner/probability/rank.h"
+#include "core/coding/codes/rank_odds.h"
 
 #include <gtest/gtest.h>
 

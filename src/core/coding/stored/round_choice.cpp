@@ -1,4 +1,4 @@
-#include "core/coding/solvers/round_choice.h"
+#include "core/coding/stored/round_choice.h"
 
 #include <algorithm>
 #include <bit>

@@ -1,13 +1,13 @@
-// The chance that random repair rows fail to determine the packets that a phone lost.
+// The random code's law: the chance that its rows fail to determine the packets that a phone lost.
 #pragma once
 
 #include <algorithm>
 #include <cstdint>
 #include <vector>
 
-#include "core/coding/code.h"
+#include "core/coding/codes/random_code.h"
 
-namespace layercast::inline planner {
+namespace layercast::inline coding {
 
 // Exact for dense rows, and an upper bound for sparse ones. It remembers what it has worked out,
 // so one object serves one thread.
@@ -16,7 +16,7 @@ class RankOdds {
   RankOdds(Field field, double density);
 
   // This thread's object for the code.
-  static RankOdds& of(const LayerCode& code);
+  static RankOdds& of(const RandomCode& code);
 
   // Chances below 1e-12 count as 0.
   double failure(std::uint32_t unknowns, std::uint32_t rows) {
@@ -59,4 +59,4 @@ class RankOdds {
   std::vector<std::vector<float>> known_;
 };
 
-}  // namespace layercast::inline planner
+}  // namespace layercast::inline coding

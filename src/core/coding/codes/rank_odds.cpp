@@ -1,12 +1,12 @@
-#include "core/planner/probability/rank.h"
+#include "core/coding/codes/rank_odds.h"
 
 #include <algorithm>
 #include <map>
 
+#include "core/base/chance.h"
 #include "core/base/portable_math.h"
-#include "core/planner/probability/chance.h"
 
-namespace layercast::inline planner {
+namespace layercast::inline coding {
 namespace {
 
 // No plan turns on a chance as small as this.
@@ -23,7 +23,7 @@ RankOdds::RankOdds(Field field, double density)
       likeliest_(density == 1 ? 1 / order_ : std::max(1 - density, density / (order_ - 1))),
       weights_(1) {}
 
-RankOdds& RankOdds::of(const LayerCode& code) {
+RankOdds& RankOdds::of(const RandomCode& code) {
   thread_local std::map<std::pair<Field, double>, RankOdds> by_code;
   return by_code.try_emplace({code.field, code.density}, code.field, code.density).first->second;
 }
@@ -110,4 +110,4 @@ double RankOdds::log_choose(std::uint32_t n, std::uint32_t k) const {
   return weights_[n].log_factorial - weights_[k].log_factorial - weights_[n - k].log_factorial;
 }
 
-}  // namespace layercast::inline planner
+}  // namespace layercast::inline coding

@@ -1,0 +1,25 @@
+// Plans and headers have a version each. A new code needs no new header, nor a new header a new
+// code.
+//
+//   plan   codes that it may have             header   its checksum
+//   1      random                             2        XXH3 of the bytes
+//   2      those, and groups; modes           2        the same
+//   3      those, and XOR rows in rounds      3        XXH3 in strips
+//   4      those, and shuffled                4        the same
+//   5      random and shuffled                5        layer_checksum.h
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace layercast::inline coding {
+
+// A plan is stored in the format of the same number.
+inline constexpr std::uint32_t kCodingVersion = 5;
+inline constexpr std::uint8_t kHeaderVersion = 5;
+
+constexpr std::uint8_t header_version_for(std::uint32_t coding_version) {
+  return coding_version == kCodingVersion ? kHeaderVersion : std::max(coding_version, 2U);
+}
+
+}  // namespace layercast::inline coding
