@@ -39,4 +39,24 @@ The verdict would otherwise have to decode all of a match's lost hosts at its en
 - Its threads have the scheduler's idle class, and at most a quarter of the cores.
 - It does not ask whether the promise will need excuses. If not, the waste is under 1% of the crowd's work, and asking would take a tally.
 - It also replays hosts that are merely silent. A gap shows only when its host returns, and to revisit segments would take quadratic time.
+- An idle thread that is held up can hold one of SQLite's locks. On air the operator uses SQLite only on its workers, so that delays a copy and
+  never the loop that tells the time and strikes faults. A process of its own would share no lock, and was not built.
 
+## Measured
+
+All on a busy machine of 32 vCPUs, at 10876448.
+
+A whole match of Kestrel Arena was written by a script: 5,400 segments with real plans, and 1,000 hosts, of which 100 are lost one after another.
+That leaves 10,908,000 absent outcomes. The first two rows are three runs each, in turn.
+
+| The verdict | Wall | CPU |
+|---|---|---|
+| With no replays, as format 6 | 5.4, 6.7 and 5.4 s | 19.4, 20.3 and 16.8 s |
+| With all but the last 20 s in the store, as `run` leaves it | 6.3, 6.7 and 5.8 s | 22.7, 21.5 and 19.0 s |
+| With an empty store, on 4 cores, once | 59.7 s | 232.8 s |
+
+So `run` gives its verdict up to 1 s later. A copy that is fetched afterwards has no store, and pays 20 µs for each absent outcome, once.
+It needs 8 cores to stay within 30 s more. The store took 5.8 MB.
+
+In a real run, 40,000 phones had two cores, and a quarter of them were down for 32 of 45 segments. The rounds decoded in idle time, and no
+phone missed a deadline. The slowest thousandth decoded 600 ms after the segment's end, against 584 ms in a calm run.
