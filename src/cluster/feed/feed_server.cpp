@@ -214,10 +214,11 @@ RangeSet FeedServer::take_children() {
   return hosts;
 }
 
-void FeedServer::set_supply(Supply supply, bool detour) {
-  if (supply == supply_ && detour == detour_) return;
+void FeedServer::set_supply(Supply supply, bool detour, bool towers_down) {
+  if (supply == supply_ && detour == detour_ && towers_down == towers_down_) return;
   supply_ = supply;
   detour_ = detour;
+  towers_down_ = towers_down;
   const Instant now = BootClock::now();
   for (const auto& [index, child] : children_) send_heartbeat(*child, now);
 }
@@ -229,6 +230,7 @@ void FeedServer::send_heartbeat(Child& child, Instant now) {
   if (child.seated) {
     heartbeat.supply = supply_;
     heartbeat.detour = detour_;
+    heartbeat.towers_down = towers_down_;
     heartbeat.held = window_.held();
   }
   child.link->send(std::move(heartbeat));

@@ -46,7 +46,7 @@ class FeedServer {
   bool has_readers() const { return streams_.Value() > 0; }
 
   // Children hear of a change at once.
-  void set_supply(Supply supply, bool detour = false);
+  void set_supply(Supply supply, bool detour = false, bool towers_down = false);
 
  private:
   struct Child;
@@ -70,6 +70,7 @@ class FeedServer {
   Gauge& streams_;
   Supply supply_ = Supply::kNone;
   bool detour_ = false;
+  bool towers_down_ = false;
   BundleWindow window_;
   // By the host's index. The operator has none, and comes first.
   std::multimap<std::optional<std::uint32_t>, std::unique_ptr<Child>> children_;

@@ -133,6 +133,7 @@ class HostFeed::Relay {
     if (moved_at_ && awake() - *moved_at_ >= kSilence) moved_at_.reset();
     for (const auto& [id, parent] : parents_) {
       uplink_.heard_bytes(id, awake_.read(now) - (now - parent.link().heard_at()));
+      uplink_.machine_answered(id, awake_.read(now) - (now - parent.link().machine_answered_at()));
     }
     uplink_.review(awake());
     relink();
@@ -232,7 +233,7 @@ class HostFeed::Relay {
       spdlog::info("reading from {}", name_of(places_.swapped(*uplink_.source())));
       counters_.switches.Increment();
     }
-    server_.set_supply(uplink_.supply(), uplink_.on_detour());
+    server_.set_supply(uplink_.supply(), uplink_.on_detour(), uplink_.are_towers_down());
   }
 
   void receive(NodeId from, FeedMessage message, std::string_view bytes) {

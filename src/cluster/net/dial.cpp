@@ -67,6 +67,7 @@ void Dial::connect(const SharedSocket& attempt, const AddressBook::Endpoints& en
     const SharedSocket socket = weak.lock();
     if (!socket) return;
     if (!error) return answered(socket);
+    was_answered_ = was_answered_ || error == asio::error::connection_refused;
     if (endpoints.size() == 1) return finish(tcp::socket(loop_.context()));
     connect(socket, AddressBook::Endpoints(endpoints.begin() + 1, endpoints.end()));
   };
@@ -90,6 +91,7 @@ void Dial::answered(const SharedSocket& attempt) {
 }
 
 void Dial::finish(tcp::socket socket) {
+  was_answered_ = was_answered_ || socket.is_open();
   first_.reset();
   quick_.reset();
   timer_.reset();

@@ -34,6 +34,9 @@ class Dial {
   Dial(const Dial&) = delete;
   Dial& operator=(const Dial&) = delete;
 
+  // Once it is done: the machine took the connection, or said that nothing listens there.
+  bool was_answered() const { return was_answered_; }
+
  private:
   // Handlers hold it weakly, so dropping it ends the attempt.
   using SharedSocket = std::shared_ptr<asio::ip::tcp::socket>;
@@ -52,6 +55,7 @@ class Dial {
   SharedSocket first_;
   SharedSocket quick_;
   bool first_is_spare_ = false;  // It is connected, and is taken if one more quick attempt fails.
+  bool was_answered_ = false;
   Subscription timer_;
 };
 

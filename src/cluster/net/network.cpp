@@ -197,6 +197,8 @@ class DialledLink final : public ConnectedLink {
     return renewal_ ? renewal_->heard_at : ConnectedLink::heard_at();
   }
 
+  Instant machine_answered_at() const override { return std::max(answered_at_, connected_at()); }
+
   void renew() override {
     if (!is_open() || renewal_) return;
     renewal_ = std::make_shared<Renewal>(Renewal{heard_at()});
@@ -235,6 +237,7 @@ class DialledLink final : public ConnectedLink {
     if (target_().first.empty()) return drop();
     dial_.emplace(loop_, connections_.addresses(), target_, wanted_since_,
                   [this](tcp::socket socket) {
+                    if (dial_->was_answered()) answered_at_ = BootClock::now();
                     socket.is_open() ? connection().call(std::move(socket)) : drop();
                   });
   }
@@ -242,6 +245,7 @@ class DialledLink final : public ConnectedLink {
   void dial_beside() {
     dial_.emplace(loop_, connections_.addresses(), target_, BootClock::now(),
                   [this](tcp::socket socket) {
+                    if (dial_->was_answered()) answered_at_ = BootClock::now();
                     successor_ = std::move(socket);
                     drop();
                   });
@@ -303,6 +307,7 @@ class DialledLink final : public ConnectedLink {
   std::string service_;
   Instant tried_at_;  // When it was last dialled, or opened.
   Instant wanted_since_ = BootClock::now();
+  Instant answered_at_;
   std::optional<Dial> dial_;
   std::shared_ptr<Renewal> renewal_;
   tcp::socket successor_{loop_.context()};  // Open if a renewal has connected it.

@@ -60,6 +60,9 @@ class Link {
   virtual Instant connected_at() const = 0;
   bool is_connected() const { return connected_at() != Instant(); }
 
+  // When the other end's machine last answered a dial, if only to refuse it. Long ago if never.
+  virtual Instant machine_answered_at() const { return {}; }
+
   // From now on this end may be silent for a second and a half.
   virtual void keep_alive_sparingly() = 0;
 

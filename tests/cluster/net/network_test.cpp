@@ -278,6 +278,13 @@ TEST_F(Links, LeaveAHungProcessWhenItsNodeHasMoved) {
   EXPECT_TRUE(cluster.loop.run_until([&] { return link->is_open(); }, 3 * kLinkTimeout));
 }
 
+TEST_F(Links, KnowThatAMachineRefusedThem) {
+  const Instant before = BootClock::now();
+  const auto link = dial(host.network, tower);
+  EXPECT_TRUE(eventually([&] { return link->machine_answered_at() >= before; }));
+  EXPECT_FALSE(link->is_connected());
+}
+
 TEST_F(Links, StayOpenWhenASecondProcessClaimsTheName) {
   const Echo echo(cluster);
   const auto link = dial(host.network, tower);

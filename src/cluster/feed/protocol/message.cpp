@@ -90,6 +90,7 @@ struct Writer {
     body.set_detour(heartbeat.detour);
     body.set_progress(heartbeat.progress);
     body.set_wants_stripes(heartbeat.wants_stripes);
+    body.set_towers_down(heartbeat.towers_down);
   }
   void operator()(const HostProgress& progress) const {
     out.mutable_progress()->set_next_segment(progress.next_segment);
@@ -142,7 +143,8 @@ Heartbeat read(const wire::FeedHeartbeat& body) {
           body.answered(),
           body.detour(),
           body.progress(),
-          body.wants_stripes()};
+          body.wants_stripes(),
+          body.towers_down()};
 }
 
 Bundle take(wire::FeedBundle& body) {

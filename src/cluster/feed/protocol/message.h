@@ -93,6 +93,8 @@ struct Heartbeat {
   // The last HostProgress of this child in the run, from whichever process. 0 for none.
   std::uint32_t progress = 0;
   bool wants_stripes = false;  // See stripes.h.
+  // It has no supply because both towers are down, and not because it is cut off from them.
+  bool towers_down = false;
 };
 
 // A disk that hangs and then loses power forgets how far its host got, so the parents remember.

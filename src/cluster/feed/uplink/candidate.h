@@ -37,6 +37,8 @@ struct Candidate {
   Instant since;
   // When it was last seen to be of no use, or behind the others.
   Instant faltered_at;
+  // When its machine last answered a dial.
+  Instant answered_at = Instant::min();
 
   bool alive(Instant now) const { return session.heard_at && now - *session.heard_at <= kSilence; }
   bool owes_answer() const { return session.heartbeat.answered < session.requests; }

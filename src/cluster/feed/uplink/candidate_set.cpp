@@ -1,6 +1,7 @@
 #include "cluster/feed/uplink/candidate_set.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "core/base/bytes.h"
@@ -61,12 +62,32 @@ void CandidateSet::assess(Instant now) {
     useful += is ? 1 : 0;
   }
   if (std::exchange(useful_, useful) > useful) last_loss_ = now;
+  towers_down_ = is_adrift() && finds_towers_down(now);
+}
+
+// Only the first tier can tell, since a tower may turn other hosts away for want of seats. Word
+// comes from lower indexes alone, so no ring keeps it alive.
+bool CandidateSet::finds_towers_down(Instant now) const {
+  bool has_word = false;
+  for (const Candidate& candidate : std::span(candidates_).first(regulars_)) {
+    if (candidate.id.is_tower()) {
+      const Instant since = std::max(candidate.since, now - kShortestCut);
+      if (candidate.alive(now) || candidate.answered_at < since) return false;
+    } else if (candidate.alive(now) && host_ >= kFanOut) {
+      if (!candidate.session.heartbeat.towers_down) return false;
+    } else {
+      continue;
+    }
+    has_word = true;
+  }
+  return has_word;
 }
 
 void CandidateSet::revise(Instant now) {
   if (now - born_ < kSilence) return;
   revise_relays(now);
   revise_towers(now);
+  was_adrift_ = is_adrift();
 }
 
 // The trial grows as a search drags on, for slow links and long outages. A spare that answers will
@@ -79,6 +100,13 @@ bool CandidateSet::has_failed(const Candidate& spare, Instant now) const {
 CandidateSet::Search CandidateSet::search(Instant now) const {
   if (!is_adrift()) return Search::kNone;
   const Duration adrift = now - last_loss_;
+  const bool hears_a_relay = std::ranges::any_of(candidates_, [now](const Candidate& candidate) {
+    return !candidate.id.is_tower() && candidate.alive(now);
+  });
+  // In its first beat adrift, a host of the first tier is still asking the towers' machines.
+  if (hears_a_relay && (towers_down_ || (host_ < kFanOut && !was_adrift_))) {
+    return adrift < kSpareTrial ? Search::kNone : Search::kSingle;
+  }
   if (leads_the_search(now)) return adrift < kSilence ? Search::kReserve : Search::kWide;
   return adrift < kSpareTrial ? Search::kNone : Search::kWide;
 }
@@ -94,6 +122,8 @@ std::size_t CandidateSet::wanted(Instant now) const {
   switch (search(now)) {
     case Search::kNone:
       break;
+    case Search::kSingle:
+      return 1;
     case Search::kReserve:
       return is_in_reserve(host_) ? 0 : kSparesOfTheReserve;
     case Search::kWide:
@@ -157,7 +187,8 @@ bool CandidateSet::should_try_towers(Instant now) const {
 std::optional<NodeId> CandidateSet::pick_spare(Instant now) {
   const std::uint32_t reserve_end = std::min(hosts_, kTowerSeats);
   const std::uint32_t end = std::max(host_, reserve_end);
-  if (search(now) == Search::kReserve) return pick_among({kFanOut, reserve_end});
+  const bool seeks_a_seat = search(now) == Search::kSingle && host_ < kFanOut && hosts_ > kFanOut;
+  if (search(now) == Search::kReserve || seeks_a_seat) return pick_among({kFanOut, reserve_end});
   const Range all{0, end};
   const Range just_below{end - std::min(end, kTowerSeats), end};
   return pick_among(picks_++ % 2 == 0 ? all : just_below);

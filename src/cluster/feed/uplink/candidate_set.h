@@ -8,6 +8,10 @@
 // 2. The reserve, the eight hosts after the first tier, dial the towers. The others dial two of
 // them.
 // 3. After kSilence more, it dials six relays at a time, and the towers.
+//
+// No relay can help while the towers themselves are down. The first tier knows that if their
+// machines answer and they do not, and the word goes down the tree. A host that has it, and that
+// hears some relay, tries just one spare at a time, in case the word is wrong.
 #pragma once
 
 #include <cstdint>
@@ -39,11 +43,13 @@ class CandidateSet {
   Supply supply() const;
   // Whether all of that comes from a spare tower, its own or another host's.
   bool on_detour() const;
+  bool are_towers_down() const { return towers_down_; }
 
  private:
-  enum class Search { kNone, kReserve, kWide };
+  enum class Search { kNone, kSingle, kReserve, kWide };
 
   Search search(Instant now) const;
+  bool finds_towers_down(Instant now) const;
   bool is_useful(const Candidate& candidate, Instant now) const;
   bool has_failed(const Candidate& spare, Instant now) const;
   bool leads_the_search(Instant now) const;
@@ -65,6 +71,8 @@ class CandidateSet {
   std::size_t useful_ = 0;
   // When that count last fell.
   Instant last_loss_;
+  bool was_adrift_ = false;  // At the last revision.
+  bool towers_down_ = false;
 };
 
 }  // namespace layercast::inline feed

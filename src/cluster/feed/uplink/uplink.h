@@ -24,6 +24,8 @@ class Uplink {
   // Heartbeats wait behind a long message, so any part of one is a sign of life.
   void heard_bytes(NodeId from, Instant at);
   void closed(NodeId from);
+  // Its machine took a dial or refused it, whatever its process does.
+  void machine_answered(NodeId from, Instant at) { candidates_.find(from)->answered_at = at; }
 
   // Call it at every beat. It may change links().
   void review(Instant now);
@@ -37,6 +39,7 @@ class Uplink {
 
   Supply supply() const { return candidates_.supply(); }
   bool on_detour() const { return candidates_.on_detour(); }
+  bool are_towers_down() const { return candidates_.are_towers_down(); }
   const std::optional<NodeId>& source() const { return selector_.source(); }
   // One past the highest slot that any node has offered in this run.
   SlotNumber furthest() const { return selector_.furthest(); }

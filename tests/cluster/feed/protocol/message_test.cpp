@@ -30,6 +30,7 @@ TEST(FeedMessage, SurvivesTheRoundTrip) {
   EXPECT_EQ(round_trip(TimeAnswer{.lapse = Lapse{-1s, 4s}}).lapse, (Lapse{-1s, 4s}));
   EXPECT_EQ(round_trip(Heartbeat{Supply::kRelayed, slots, 2}).held, slots);
   EXPECT_TRUE(round_trip(Heartbeat{.detour = true}).detour);
+  EXPECT_TRUE(round_trip(Heartbeat{.towers_down = true}).towers_down);
   EXPECT_EQ(round_trip(FeedRequest{1, true, slots}).fetch, slots);
   const Bundle bundle{12, {"a", "", std::string("\0b", 2)}};
   EXPECT_EQ(round_trip(bundle).packets, bundle.packets);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <tuple>
 
 #include "cluster/feed/timing.h"
 #include "cluster/net/network.h"
@@ -48,6 +49,10 @@ void TreeModel::strike(NodeId id, Fault fault) {
     machine.side = ++sides_;
     return;
   }
+  if (fault == Fault::kPause) {
+    machine.paused = true;
+    return;
+  }
   machine.crashed = true;
   while (!machine.children.empty()) {
     Machine& child = at({RoleKind::kHost, machine.children.begin()->first});
@@ -57,7 +62,10 @@ void TreeModel::strike(NodeId id, Fault fault) {
   for (const auto& entry : machine.parents) at(entry.first).children.erase(id.index);
 }
 
-void TreeModel::heal(NodeId id) { at(id).side = 0; }
+void TreeModel::heal(NodeId id) {
+  at(id).side = 0;
+  at(id).paused = false;
+}
 
 void TreeModel::set_apart(NodeId id) { at(id).side = 1; }
 
@@ -70,9 +78,15 @@ void TreeModel::after(Duration delay, std::function<void()> event) {
   events_.emplace(now_ + delay, std::move(event));
 }
 
+bool TreeModel::reaches(const Machine& from, const Machine& to) {
+  const bool is_hidden =
+      (from.id.is_tower() && !to.sees_towers) || (to.id.is_tower() && !from.sees_towers);
+  return !is_hidden && from.side == to.side;
+}
+
 void TreeModel::send(Machine& from, Machine& to, std::function<void()> arrival) {
-  if ((from.id.is_tower() && !to.sees_towers) || (to.id.is_tower() && !from.sees_towers)) return;
-  if (!from.crashed && !to.crashed && from.side == to.side) after(kDelay, std::move(arrival));
+  const auto runs = [](const Machine& one) { return !one.crashed && !one.paused; };
+  if (runs(from) && runs(to) && reaches(from, to)) after(kDelay, std::move(arrival));
 }
 
 void TreeModel::send_down(Machine& parent, std::uint32_t host,
@@ -123,6 +137,8 @@ void TreeModel::dial(Machine& host, Machine& parent) {
   const std::uint64_t number = ++connections_;
   if (now_ > kRunStart) ++parent.record.dialled;
   host.parents[parent.id] = {.number = number, .last_sign = now_};
+  if (reaches(host, parent) || host.is_refused)
+    host.uplink->machine_answered(parent.id, now_ + 2 * kDelay);
   send(host, parent, [this, &host, &parent, number] {
     after(kHandshake, [this, &host, &parent, number] {
       const auto link = host.parents.find(parent.id);
@@ -136,7 +152,7 @@ void TreeModel::dial(Machine& host, Machine& parent) {
 
 void TreeModel::hang_up(Machine& host, NodeId parent) {
   at(parent).children.erase(host.id.index);
-  host.parents[parent] = {.last_sign = now_};
+  host.parents[parent] = {};  // So it is dialled again without delay.
   host.uplink->closed(parent);
 }
 
@@ -151,9 +167,11 @@ void TreeModel::steer(Machine& host) {
     });
   }
   if (now_ > kRunStart && host.uplink->source() != before) ++host.record.switches;
-  if (host.supply == host.uplink->supply() && host.detour == host.uplink->on_detour()) return;
-  host.supply = host.uplink->supply();
-  host.detour = host.uplink->on_detour();
+  const std::tuple offer(host.uplink->supply(), host.uplink->on_detour(),
+                         host.uplink->are_towers_down());
+  auto offered = std::tie(host.supply, host.detour, host.towers_down);
+  if (offered == offer) return;
+  offered = offer;
   send_heartbeats(host);
 }
 
@@ -177,6 +195,7 @@ void TreeModel::send_heartbeat(Machine& parent, std::uint32_t host) {
   if (seated(parent, host)) {
     heartbeat.supply = parent.supply;
     heartbeat.detour = parent.detour;
+    heartbeat.towers_down = parent.towers_down;
     heartbeat.held = held(parent);
   }
   send_down(parent, host, [this, from = parent.id, heartbeat](Machine& child) {

@@ -17,6 +17,7 @@ class TreeModel {
   enum class Fault {
     kCrash,  // Its links close at once.
     kCut,    // Its links go silent, as after a power loss. It runs on by itself.
+    kPause,  // Its links go silent, but its machine takes dials.
   };
 
   struct Record {
@@ -34,8 +35,11 @@ class TreeModel {
   void heal(NodeId id);
   // The nodes that are apart reach only each other.
   void set_apart(NodeId id);
-  // The host reaches every node but the towers.
-  void hide_towers_from(NodeId id) { at(id).sees_towers = false; }
+  // The host reaches every node but the towers. A firewall may refuse its dials in their name.
+  void hide_towers_from(NodeId id, bool is_refused = false) {
+    at(id).sees_towers = false;
+    at(id).is_refused = is_refused;
+  }
   void set_on_air(bool on_air) { on_air_ = on_air; }
 
   // The slots that were aired in this stretch of run time.
@@ -61,11 +65,14 @@ class TreeModel {
   struct Machine {
     NodeId id;
     bool crashed = false;
+    bool paused = false;
     int side = 0;
     bool sees_towers = true;
+    bool is_refused = false;
     std::optional<Uplink> uplink;
     Supply supply = Supply::kNone;
     bool detour = false;
+    bool towers_down = false;
     std::map<NodeId, Connection> parents;
     std::map<std::uint32_t, Child> children;
     std::uint64_t bundles_sent = 0;
@@ -74,6 +81,7 @@ class TreeModel {
 
   Machine& at(NodeId id) { return machines_[id.is_tower() ? id.index : kTowers + id.index]; }
   void after(Duration delay, std::function<void()> event);
+  static bool reaches(const Machine& from, const Machine& to);
   void send(Machine& from, Machine& to, std::function<void()> arrival);
   void send_down(Machine& parent, std::uint32_t host, std::function<void(Machine&)> arrival);
 

@@ -148,6 +148,36 @@ TEST(TreeModel, TowersThatWereAwayForAMomentAreNotMetByEveryHost) {
   EXPECT_LT(model.record(kFirstTower).dialled, kHosts / 5);
 }
 
+// The dials among hosts while both towers suffer that for so long.
+int dials_in_an_outage(std::uint32_t hosts, Fault fault, Duration length) {
+  TreeModel model(hosts);
+  model.run_until(kFaultTime);
+  for (const NodeId tower : {kFirstTower, kSecondTower}) model.strike(tower, fault);
+  model.run_until(kFaultTime + length);
+  int dials = 0;
+  for (std::uint32_t index = 0; index < hosts; ++index) dials += model.record(index).dialled;
+  return dials;
+}
+
+TEST(TreeModel, TowersThatAreDownSetOffNoSearchAtFirstAndThenANarrowOne) {
+  for (const std::uint32_t hosts : {10, 200}) {
+    EXPECT_EQ(dials_in_an_outage(hosts, Fault::kPause, 1200ms), 0);
+    EXPECT_LE(dials_in_an_outage(hosts, Fault::kPause, 5s), hosts);
+    EXPECT_LE(dials_in_an_outage(hosts, Fault::kCrash, 5s), hosts);
+  }
+}
+
+TEST(TreeModel, AFirstTierThatWronglyTakesTheTowersForDownStillLosesNoSlot) {
+  for (const std::uint32_t hosts : {9, 15, 40, 200}) {
+    TreeModel model(hosts);
+    model.run_until(kFaultTime);
+    for (std::uint32_t index = 0; index < kFanOut; ++index)
+      model.hide_towers_from(host(index), /*is_refused=*/true);
+    model.run_until(20s);
+    EXPECT_LT(expect_untouched(model, hosts, {}, {}, 19s), kLead) << hosts;
+  }
+}
+
 TEST(TreeModel, HostsThatReadATowerDoNotAllLeaveItForEachOther) {
   constexpr std::uint32_t kFew = kFanOut + 4;
   TreeModel model(kFew);
