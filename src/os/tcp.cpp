@@ -22,6 +22,16 @@ constexpr int kLeastTimeoutUs = 10'000;
 // BBR takes steady loss for a rate limit, and holds packets back to the rate that it has seen.
 constexpr std::string_view kCongestionControl = "reno";
 
+// The least that the kernel allows.
+constexpr int kProbeSeconds = 1;
+
+tcp_info info_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 int usual_least_timeout_us() {
   const Descriptor fresh(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   int least = 200'000;
@@ -70,11 +80,26 @@ bool use_bbr(int socket) {
   return setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kBbr.data(), kBbr.size()) == 0;
 }
 
-bool has_retransmitted(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_total_retrans > 0;
+void set_probing(int socket, bool is_on) {
+  if (is_on) {
+    // The caller decides when a connection is lost, and not the kernel.
+    constexpr int kMostUnanswered = 127;
+    setsockopt(socket, IPPROTO_TCP, TCP_KEEPIDLE, &kProbeSeconds, sizeof kProbeSeconds);
+    setsockopt(socket, IPPROTO_TCP, TCP_KEEPINTVL, &kProbeSeconds, sizeof kProbeSeconds);
+    setsockopt(socket, IPPROTO_TCP, TCP_KEEPCNT, &kMostUnanswered, sizeof kMostUnanswered);
+  }
+  const int flag = is_on ? 1 : 0;
+  setsockopt(socket, SOL_SOCKET, SO_KEEPALIVE, &flag, sizeof flag);
 }
+
+std::optional<std::chrono::milliseconds> since_probe_answered(int socket) {
+  const tcp_info info = info_of(socket);
+  const std::chrono::milliseconds sent(info.tcpi_last_data_sent);
+  const std::chrono::milliseconds answered(info.tcpi_last_ack_recv);
+  if (sent - answered < std::chrono::milliseconds(900) * kProbeSeconds) return std::nullopt;
+  return answered;
+}
+
+bool has_retransmitted(int socket) { return info_of(socket).tcpi_total_retrans > 0; }
 
 }  // namespace layercast::inline os

@@ -181,8 +181,8 @@ bool ContactLog::extend(Silences& silences, Instant heard_at, Instant connected_
     silences.idle = {};
     silences.is_cut = false;
   }
-  // The first handshakes are part of the start.
-  if (silences.since > started_)
+  // The first handshakes are part of the start, unless the network shows that they wait for a peer.
+  if (silences.since > started_ || connected_at >= started_ + kShortestSilence)
     silences.connected_at = std::max(silences.connected_at, connected_at);
   const RangeSet unreached =
       between(std::max(silences.since, silences.connected_at), now - behind_);

@@ -82,6 +82,12 @@ std::string Connection::peer_certificate() {
   return net::peer_certificate(stream_.native_handle());
 }
 
+std::optional<Instant> Connection::connected_at() {
+  if (!connected_at_ || secured_ || closed_) return connected_at_;
+  const auto since = since_probe_answered(stream_.next_layer().native_handle());
+  return since ? BootClock::now() - *since : connected_at_;
+}
+
 void Connection::answer() {
   accepted_ = true;
   shake_hands(asio::ssl::stream_base::server);
@@ -90,6 +96,7 @@ void Connection::answer() {
 void Connection::call(tcp::socket socket) {
   if (closed_) return;
   stream_.next_layer() = std::move(socket);
+  set_probing(stream_.next_layer().native_handle(), true);
   shake_hands(asio::ssl::stream_base::client);
 }
 
@@ -103,6 +110,8 @@ void Connection::shake_hands(asio::ssl::stream_base::handshake_type side) {
                             conflict_ = version_conflict(stream_.native_handle());
                             if (!conflict_.empty()) return refuse_version();
                             secured_ = true;
+                            if (!accepted_)
+                              set_probing(stream_.next_layer().native_handle(), false);
                             read();
                             if (observer_ != nullptr) observer_->secured();
                           }));

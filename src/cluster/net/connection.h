@@ -52,8 +52,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Why it closed, if the other end runs another version.
   const std::string& conflict() const { return conflict_; }
   bool is_closed() const { return closed_; }
-  // When the other end's kernel answered, whether or not its process has.
-  std::optional<Instant> connected_at() const { return connected_at_; }
+  // See Link.
+  std::optional<Instant> connected_at();
   Instant heard_at() const { return heard_at_; }
   std::size_t backlog() const { return waiting_.size() + writing_.size(); }
 

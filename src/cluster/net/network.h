@@ -55,8 +55,9 @@ class Link {
   // For the handler of `closed`: how long nothing had come.
   virtual Duration last_silence() const { return {}; }
 
-  // When the other end's kernel took this connection, which its process may have yet to. Long ago
-  // while it is being dialled.
+  // When the other end's kernel took this connection, which its process may have yet to. While the
+  // handshake waits for that process, its kernel is asked again each second, and its latest answer
+  // counts. So a slow peer differs from a cut. Long ago while it is being dialled.
   virtual Instant connected_at() const = 0;
   bool is_connected() const { return connected_at() != Instant(); }
 

@@ -290,6 +290,35 @@ TEST_F(ContactLogTest, NorDoPeersThatAreSlowToShakeHands) {
   EXPECT_EQ(lacking(2, {0, 5}).excuse, Excuse::kNone);
 }
 
+TEST_F(ContactLogTest, NorAreSlowFirstHandshakesACutWhileThePeersKernelAnswers) {
+  log = ContactLog(now += 1800ms);
+  for (const Duration wait : {50ms, 1100ms, 1100ms, 1100ms}) {
+    pass(wait, Hears::kNobody);
+    heard.connected_back_end = now;
+  }
+  pass(3s, Hears::kBundles);
+  EXPECT_EQ(lacking(4).excuse, Excuse::kNone);
+}
+
+TEST_F(ContactLogTest, ARestartWhoseHandshakesTakeASecondLeavesNoDoubt) {
+  log = ContactLog(now += 1800ms);
+  pass(250ms, Hears::kNobody);
+  heard.connected_back_end = now;
+  pass(800ms, Hears::kNobody);
+  pass(3s, Hears::kBundles);
+  EXPECT_NE(lacking(2).collectors, 0);
+  EXPECT_FALSE(lacking(2).partly_away);
+}
+
+TEST_F(ContactLogTest, ACutDuringTheFirstHandshakesIsClaimed) {
+  log = ContactLog(now += 1800ms);
+  pass(50ms, Hears::kNobody);
+  heard.connected_back_end = now;
+  pass(4s, Hears::kNobody);
+  pass(3s, Hears::kBundles);
+  EXPECT_EQ(lacking(4).excuse, Excuse::kCut);
+}
+
 TEST_F(ContactLogTest, ButAfterALongCutTheHandshakesArePartOfIt) {
   pass(1600ms, Hears::kNobody, 60);
   heard.connected_back_end = now;

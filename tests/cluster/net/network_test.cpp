@@ -278,6 +278,16 @@ TEST_F(Links, LeaveAHungProcessWhenItsNodeHasMoved) {
   EXPECT_TRUE(cluster.loop.run_until([&] { return link->is_open(); }, 3 * kLinkTimeout));
 }
 
+TEST_F(Links, KeepHearingFromTheKernelOfAHungProcess) {
+  const auto hung = listen_on(cluster.loop.context(), tower.address, tower.first_port);
+  const auto link = dial(host.network, tower);
+  ASSERT_TRUE(eventually([&] { return link->is_connected(); }));
+  const Instant first = link->connected_at();
+  // Before the handshake is given up, and a new connection made.
+  EXPECT_TRUE(cluster.loop.run_until([&] { return link->connected_at() > first + 1500ms; },
+                                     3 * kLinkTimeout));
+}
+
 TEST_F(Links, KnowThatAMachineRefusedThem) {
   const Instant before = BootClock::now();
   const auto link = dial(host.network, tower);
