@@ -159,6 +159,13 @@ std::optional<Ending> Child::collect(int options) {
   return ending_;
 }
 
+void keep_to_idle_time() {
+  const sched_param none{};
+  sched_setscheduler(0, SCHED_IDLE, &none);
+}
+
+bool keeps_to_idle_time() { return sched_getscheduler(0) == SCHED_IDLE; }
+
 pid_t fork_sibling(std::atomic<pid_t>& record) {
   const pid_t parent = getppid();
   const auto pid = static_cast<pid_t>(syscall(

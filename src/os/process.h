@@ -34,6 +34,10 @@ struct Launch {
 std::vector<int> own_cpus();
 // Holds a thread to them, by default this one, and all that it starts from now on.
 void keep_to(const std::vector<int>& cpus, pid_t thread = 0);
+
+// From now on this thread, and all that it starts, get next to no CPU time that another wants.
+void keep_to_idle_time();
+bool keeps_to_idle_time();
 void keep_all_threads_to(const std::vector<int>& cpus);
 
 struct Ending {

@@ -158,7 +158,7 @@ class Muster {
       if (state.node.role != RoleKind::kTower || key_of(state) == here_) continue;
       const bool has_tried = state.trial.run == draft_.id && state.trial.obstacle.empty();
       if (!state.reachable || !has_tried || state.trial.speed) continue;
-      if (asked_.insert(node).second) order(node, {});
+      if (asked_.insert(node).second) order(node, {.beside_a_run = is_beside_a_run()});
       is_done = false;
     }
     return is_done;

@@ -1,7 +1,6 @@
 #include "cluster/control/sizing/room.h"
 
 #include <fmt/core.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <cmath>
@@ -67,34 +66,29 @@ PhoneCost time_on_all_cores(const Scenario& scenario, const EncodedSegment& segm
 
 MachineSpeed measure_speed(const Scenario& scenario, DearestPlans plans, const EvenShare& share,
                            std::optional<double> known_cores) {
-  const auto measure = [&] {
-    if (const sched_param none{}; known_cores) sched_setscheduler(0, SCHED_IDLE, &none);
-    const double cores = this_machine().cores;
-    std::optional<double> got = known_cores;
-    if (!got && share.may_share_cores) got = cores_got(cores);  // At once, as the others do.
+  const double cores = this_machine().cores;
+  std::optional<double> got = known_cores;
+  if (!got && share.may_share_cores) got = cores_got(cores);  // At once, as the others do.
 
-    const std::uint32_t receivers = std::max(share.receivers, 1U);
-    const EncodedSegment segment = with_made_up_video(std::move(plans.for_the_crowd));
-    time_segment(scenario, segment, {kPilotPhones});  // It warms the caches.
-    Costs costs{.phone = time_segment(scenario, segment, {kPilotPhones})};
-    if (share.phones * costs.phone.cores >= kTriflingShare * std::min<double>(cores, receivers)) {
-      if (!got) got = cores_got(cores);
-      costs.phone = time_on_all_cores(scenario, segment, costs.phone, cores);
-    }
-    costs.receiver = time_receivers(scenario, segment, receivers, costs.phone.cpu);
-    costs.settings = time_settings(scenario);
+  const std::uint32_t receivers = std::max(share.receivers, 1U);
+  const EncodedSegment segment = with_made_up_video(std::move(plans.for_the_crowd));
+  time_segment(scenario, segment, {kPilotPhones});  // It warms the caches.
+  Costs costs{.phone = time_segment(scenario, segment, {kPilotPhones})};
+  if (share.phones * costs.phone.cores >= kTriflingShare * std::min<double>(cores, receivers)) {
+    if (!got) got = cores_got(cores);
+    costs.phone = time_on_all_cores(scenario, segment, costs.phone, cores);
+  }
+  costs.receiver = time_receivers(scenario, segment, receivers, costs.phone.cpu);
+  costs.settings = time_settings(scenario);
 
-    std::optional<EncodedSegment> other;
-    if (plans.for_a_phone.segment != segment.air().segment)
-      other = with_made_up_video(std::move(plans.for_a_phone));
-    const EncodedSegment& for_a_phone = other ? *other : segment;
-    costs.dearest_phone = time_dearest_phone(scenario, for_a_phone, Scratch::kAmple);
-    costs.dearest_lone_phone = time_dearest_phone(scenario, for_a_phone, Scratch::kLean);
-    return MachineSpeed{got.value_or(cores), costs,
-                        fmt::format("{} {}", processor_model(), kernel_name())};
-  };
-  // A thread that has given up its priority cannot take it back.
-  return std::async(std::launch::async, measure).get();
+  std::optional<EncodedSegment> other;
+  if (plans.for_a_phone.segment != segment.air().segment)
+    other = with_made_up_video(std::move(plans.for_a_phone));
+  const EncodedSegment& for_a_phone = other ? *other : segment;
+  costs.dearest_phone = time_dearest_phone(scenario, for_a_phone, Scratch::kAmple);
+  costs.dearest_lone_phone = time_dearest_phone(scenario, for_a_phone, Scratch::kLean);
+  return MachineSpeed{got.value_or(cores), costs,
+                      fmt::format("{} {}", processor_model(), kernel_name())};
 }
 
 }  // namespace layercast::inline control

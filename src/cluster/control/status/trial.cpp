@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <future>
 #include <thread>
 
 #include "cluster/control/sizing/resources.h"
@@ -11,6 +12,7 @@
 #include "cluster/tower/plans/proposer.h"
 #include "core/scenario/source.h"
 #include "os/machine.h"
+#include "os/process.h"
 #include "results/format/compression.h"
 
 namespace layercast::inline control {
@@ -94,6 +96,17 @@ MachineSpeed time_tower(const RunSettings& settings) {
   return {.costs = costs};
 }
 
+// Runs the work on a thread that gets only the CPU time that nobody else wants, as do the processes
+// that it starts. A thread cannot take its priority back, so each job has its own.
+template <typename Work>
+auto in_idle_time(Work work) {
+  const auto job = [&] {
+    keep_to_idle_time();
+    return work();
+  };
+  return std::async(std::launch::async, job).get();
+}
+
 }  // namespace
 
 TrialResult try_run(const TrialOrder& order, const Node& self, const Path& data_directory,
@@ -104,19 +117,23 @@ TrialResult try_run(const TrialOrder& order, const Node& self, const Path& data_
       try_disk(data_directory, self.name());
       return result;
     }
-    const std::string text = decompress(order.settings, "the run's settings");
-    const RunSettings settings = parse_run_settings(text);
-    if (order.timing) {
-      result.speed = self.role == RoleKind::kTower
-                         ? time_tower(settings)
-                         : time_machine(settings.scenario, *order.timing, last_cores);
-      return result;
-    }
-    try_disk(data_directory, text);
-    if (self.role == RoleKind::kTower) try_plans(settings);
-    if (self.role == RoleKind::kHost) {
-      result.most_receivers = try_receivers(settings, self.index, order.force);
-    }
+    const auto work = [&] {
+      const std::string text = decompress(order.settings, "the run's settings");
+      const RunSettings settings = parse_run_settings(text);
+      if (order.timing) {
+        result.speed = self.role == RoleKind::kTower
+                           ? time_tower(settings)
+                           : time_machine(settings.scenario, *order.timing, last_cores);
+        return;
+      }
+      try_disk(data_directory, text);
+      if (self.role == RoleKind::kTower) try_plans(settings);
+      if (self.role == RoleKind::kHost) {
+        result.most_receivers = try_receivers(settings, self.index, order.force);
+      }
+    };
+    // Settings are tried only beside a run.
+    !order.timing || order.timing->beside_a_run ? in_idle_time(work) : work();
   } catch (const std::exception& failure) {
     result.obstacle = failure.what();
   }

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstdio>
 #include <cstring>
@@ -41,18 +42,32 @@ void lower_priority_to(int niceness) {
   }
 }
 
-// Returns in each receiver with its number, and at last in the starter with none.
-std::optional<std::uint32_t> fork_receivers(int roster_descriptor) {
+struct Forked {
+  std::uint32_t number = 0;
+  Descriptor turn;  // If it is open, the next receiver is forked only once it is closed.
+};
+
+// Returns in each receiver, and at last in the starter with nothing. Those of a trial start one by
+// one: each that is awake has some weight with the scheduler, and many would outweigh a run on air.
+std::optional<Forked> fork_receivers(int roster_descriptor) {
+  const bool take_turns = keeps_to_idle_time();
   const Mapping memory(Descriptor(roster_descriptor), Mapping::Access::kReadWrite);
   const Roster roster(memory.bytes());
   roster.head.set_up = process_cpu_time();
   for (Roster::Entry& entry : roster.wanted()) {
     const std::uint32_t receiver = entry.receiver;
+    std::array ends{-1, -1};
+    if (take_turns && pipe(ends.data()) != 0) throw_errno("cannot make a pipe");
+    const Descriptor end_of_turn(ends[0]);
+    Descriptor turn(ends[1]);
     const pid_t pid = fork_sibling(entry.pid);
-    if (pid == 0) return receiver;
-    if (pid > 0) continue;
-    entry.pid = -errno;
-    break;
+    if (pid == 0) return Forked{receiver, std::move(turn)};
+    if (pid < 0) {
+      entry.pid = -errno;
+      break;
+    }
+    turn = Descriptor();
+    if (char nothing = 0; take_turns) std::ignore = read(end_of_turn.get(), &nothing, 1);
   }
   return std::nullopt;
 }
@@ -86,17 +101,18 @@ void start(std::span<char*> words) {
   const RunSettings settings = parse_run_settings(ring.settings());
   chosen_kernel();
   LeanHeap::trim();
-  const std::optional<std::uint32_t> number = fork_receivers(invocation.roster);
-  if (!number) return;
+  std::optional<Forked> forked = fork_receivers(invocation.roster);
+  if (!forked) return;
+  const std::uint32_t number = forked->number;
 
-  show_number(words, *number);
-  const Mapping table_memory = map_own_table(invocation.tables, *number, settings);
+  show_number(words, number);
+  const Mapping table_memory = map_own_table(invocation.tables, number, settings);
   ResultTable table(table_memory.bytes(), settings);
-  const PhoneShare share{settings.assignment(), invocation.host, *number};
+  const PhoneShare share{settings.assignment(), invocation.host, number};
   const LeanHeap heap(share.phones());
   std::optional<WaveLane> lane;
   if (Descriptor lanes(invocation.lanes); invocation.waves > 1) {
-    lane.emplace(std::move(lanes), *number / invocation.waves, settings.scenario.times(),
+    lane.emplace(std::move(lanes), number / invocation.waves, settings.scenario.times(),
                  invocation.waves);
   }
   Receiver receiver(settings, share, ring, table, invocation.waves, lane ? &*lane : nullptr);
@@ -110,6 +126,7 @@ void start(std::span<char*> words) {
   if (!resumes) touch_memory();
   // Starting at the host's priority lets a receiver resume promptly on a busy machine.
   table.set_ready_at(BootClock::now());
+  forked.reset();
   const double on_a_core =
       divide_up(settings.receivers_per_host, std::max<std::size_t>(1, own_cpus().size()));
   // Only one of each lane is awake.
