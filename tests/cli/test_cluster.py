@@ -253,3 +253,23 @@ def test_every_kind_of_node_is_replaced_elsewhere_during_a_run(pool: Pool) -> No
     for number in (1, 2):
         pool.start(f"store-{number}", f"--address={pool.address(number)}")
     assert len(pool.layercast.json("report", "--cluster", pool.path, "--list")["runs"]) == 1
+
+
+@pytest.mark.needs(cores=3, faults=True)
+def test_hosts_are_added_to_a_cluster_that_is_on_air(layercast: Program, pool: Pool) -> None:
+    """The next run leaves two hosts out, so a new one takes a place above the tenth."""
+    pool.open(hosts=2)
+    pool.start("host-1")
+    pool.start("host-2")
+    with pool.on_air("match", "--segments=8") as run:
+        assert "host-3 to host-12" in layercast("add-hosts", pool.path, "--count=10").stdout
+        for number in range(5, 13):
+            pool.start(f"host-{number}")
+        pool.await_status(lambda now: sum(node["ready"] for node in now["nodes"]) == 18)
+        pool.await_status(lambda now: metric(now, "host-9", "feed_bundles_received_total") > 0)
+        assert json.loads(run.communicate()[0])["verdict"] == "kept"
+    assert pool.phones_by_host("match") == {"host-1": 60, "host-2": 60}
+
+    layercast(*pool.run("next", "--segments=3", "--receivers-per-host=1", "--min-hosts=10"))
+    assert len(pool.phones_by_host("next")) == 10
+    assert pool.equals_simulation("next", "--segments=3")

@@ -44,6 +44,36 @@ def test_bad_input_is_named_and_writes_nothing(
     assert not (tmp_path / "cluster").exists()
 
 
+def test_add_hosts_changes_no_key_and_nothing_if_it_is_refused(
+    layercast: Program, tmp_path: Path
+) -> None:
+    cluster = tmp_path / "cluster"
+    init_on_loopback(layercast, cluster)
+
+    def files() -> dict[Path, bytes]:
+        return {file: file.read_bytes() for file in cluster.rglob("*") if file.is_file()}
+
+    def refuses(count: int, cause: str) -> None:
+        before = files()
+        assert cause in layercast("add-hosts", cluster, "--count", count, status=2).stderr
+        assert files() == before
+
+    keys = files()
+    del keys[cluster / "cluster.toml"]
+    assert "Added host-3 to host-4" in layercast("add-hosts", cluster, "--count", 2).stdout
+    assert "Added host-5 " in layercast("add-hosts", cluster, "--count", 1).stdout
+    assert keys.items() < files().items()
+    refuses(0, "at least 1")
+    refuses(19_996, "room for 19995 more")
+    own = cluster / "keys/authority/private-key.pem"
+    own.write_bytes(keys[cluster / "keys/host-1/private-key.pem"])
+    refuses(1, "is not the key of")
+    own.unlink()
+    refuses(1, "needs new keys once")
+    layercast("add-hosts", tmp_path / "none", "--count", 1, status=2)
+    assert not (tmp_path / "none").exists()
+
+
 def serve_as(cluster: Path, name: str) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     keys = cluster / "keys" / name

@@ -111,7 +111,7 @@ def test_the_examples_need_the_budgets_that_are_listed(layercast: Program) -> No
 
 def test_the_reference_has_every_option(layercast: Program) -> None:
     sections = dict(re.findall(r"(?s)\n## (.*?)\n(.*?)(?=\n## |$)", read(DOCS / "commands.md")))
-    commands = re.findall(r"(?m)^  (\w+)", layercast("--help").stdout.split("Subcommands:")[1])
+    commands = re.findall(r"(?m)^  ([\w-]+)", layercast("--help").stdout.split("Subcommands:")[1])
     shared = sections.pop("Changing a scenario")
     assert set(sections) == set(commands)
     for command in commands:

@@ -85,7 +85,7 @@ class Collector final : public Role {
   }
 
   void accept_giver(std::unique_ptr<Link> link) {
-    const Node* node = context_.layout.find(link->peer());
+    const Node* node = context_.layout.certified(link->peer());
     const auto writer = node != nullptr ? writer_number(*node) : std::nullopt;
     if (!writer) return turn_away(*link);
     // A tower names only the collectors that answer it without a break.
@@ -95,7 +95,7 @@ class Collector final : public Role {
 
   void accept_supervisor(std::unique_ptr<Link> link) {
     // The operator supervises the nodes of a run on one machine.
-    if (link->peer() != kOperator && context_.layout.find(link->peer()) == nullptr) {
+    if (link->peer() != kOperator && context_.layout.certified(link->peer()) == nullptr) {
       return turn_away(*link);
     }
     supervisors_.push_back(take_from(kSupervisorWriter, std::move(link)));

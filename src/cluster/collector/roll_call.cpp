@@ -24,29 +24,23 @@ std::optional<RangeSet> parse(std::string_view message) {
   }
 }
 
-RangeSet hosts_of(const Layout& layout) {
-  RangeSet hosts;
-  for (const Node& node : layout.with_role(RoleKind::kHost)) hosts.add(Range::only(node.index));
-  return hosts;
-}
-
 }  // namespace
 
 RollCall::RollCall(const NodeContext& context)
     : layout_(context.layout),
-      hosts_(hosts_of(layout_)),
       service_(context.network.serve(
           kRollService, [this](std::unique_ptr<Link> link) { accept(std::move(link)); })) {}
 
 void RollCall::accept(std::unique_ptr<Link> link) {
-  const Node* node = layout_.find(link->peer());
+  const Node* node = layout_.certified(link->peer());
   link->keep_alive_sparingly();
   if (link->peer() == kOperator) {
     supervisors_.emplace_back(Range{0, kFirstTowerWriter}, std::move(link));
   } else if (node != nullptr && node->role == RoleKind::kHost) {
     link->set_handlers({.received = [this, host = node->index](std::string_view message) {
       const RangeSet named = parse(message).value_or(RangeSet());
-      const RangeSet fed = hosts_.shared_with(named);
+      // Any host can be its child.
+      const RangeSet fed = RangeSet({0, layout_.hosts_heard_of()}).shared_with(named);
       children_.add(fed);
       for (const Range some : fed.ranges()) children_.add({as_fed(some.begin), as_fed(some.end)});
       for (const std::uint32_t own : {as_searching(host), as_relaying(host)}) {

@@ -26,7 +26,6 @@ class RollCall {
   void accept(std::unique_ptr<Link> link);
 
   const Layout& layout_;
-  const RangeSet hosts_;  // All that a host may name: any host can be its child.
   std::vector<std::unique_ptr<Link>> towers_;
   // With the hosts that each looks after.
   std::vector<std::pair<Range, std::unique_ptr<Link>>> supervisors_;

@@ -76,7 +76,7 @@ void FeedServer::begin_run() {
 void FeedServer::accept(std::unique_ptr<Link> link) {
   std::optional<std::uint32_t> index;
   if (link->peer() != kOperator) {
-    const Node* node = context_.layout.find(link->peer());
+    const Node* node = context_.layout.certified(link->peer());
     if (node == nullptr || node->role != RoleKind::kHost) {
       return refused_feed_links(context_.metrics).Increment();
     }
@@ -97,7 +97,7 @@ void FeedServer::accept(std::unique_ptr<Link> link) {
 }
 
 void FeedServer::accept_stripe(std::unique_ptr<Link> link) {
-  const Node* node = context_.layout.find(link->peer());
+  const Node* node = context_.layout.certified(link->peer());
   if (node == nullptr || node->role != RoleKind::kHost) {
     return refused_feed_links(context_.metrics).Increment();
   }

@@ -184,7 +184,9 @@ class HostFeed::Relay {
   }
 
   const Node& node_of(NodeId id) const {
-    return *context_.layout.find(name_of(places_.swapped(id)));
+    const NodeId node = places_.swapped(id);
+    return *(node.is_tower() ? context_.layout.find(name_of(node))
+                             : context_.layout.host(node.index));
   }
 
   void dial(NodeId id) {

@@ -47,6 +47,9 @@ struct Identity {
     extend(NID_subject_key_identifier, "hash");
   }
 
+  Identity(Owned<EVP_PKEY> own_key, Owned<X509> issued)
+      : key(std::move(own_key)), certificate(std::move(issued)) {}
+
   void extend(int kind, const std::string& value, X509* issuer = nullptr) const {
     X509V3_CTX context;
     X509V3_set_ctx(&context, issuer, certificate.get(), nullptr, nullptr, 0);
@@ -96,9 +99,21 @@ Authority::Authority(std::uint64_t cluster_id)
   root_->make_authority(root_->key.get());
 }
 
+Authority::Authority(const Path& certificate, const Path& private_key) {
+  Owned<X509> own_certificate = read_certificate(certificate);
+  const Owned<BIO> file(BIO_new_file(private_key.c_str(), "r"));
+  Owned<EVP_PKEY> key(file ? PEM_read_bio_PrivateKey(file.get(), nullptr, nullptr, nullptr)
+                           : nullptr);
+  if (!own_certificate || !key || X509_check_private_key(own_certificate.get(), key.get()) != 1) {
+    ERR_clear_error();
+    throw BadInput(private_key.string() + " is not the key of " + certificate.string());
+  }
+  root_ = std::make_unique<Identity>(std::move(key), std::move(own_certificate));
+}
+
 Authority::~Authority() = default;
 
-std::string Authority::certificate() const { return root_->credentials().certificate; }
+Credentials Authority::credentials() const { return root_->credentials(); }
 
 Credentials Authority::issue(const std::string& name, const std::string& address) const {
   const Identity member(name);

@@ -1,5 +1,4 @@
-// The certificate authority of one cluster. Its private key is never stored, so nobody can add a
-// member once this object is gone.
+// The certificate authority of one cluster.
 #pragma once
 
 #include <cstdint>
@@ -25,9 +24,11 @@ struct Identity;
 class Authority {
  public:
   explicit Authority(std::uint64_t cluster_id);
+  // From PEM files. Throws BadInput unless the key is that of the certificate.
+  Authority(const Path& certificate, const Path& private_key);
   ~Authority();
 
-  std::string certificate() const;
+  Credentials credentials() const;
 
   // An EC P-256 key for a TLS client and server, with `name` as its common name, and the mark of
   // that name's role. It is valid from 1970 to 9999, so that no wall clock can lock a node out.

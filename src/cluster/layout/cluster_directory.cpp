@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <list>
+#include <map>
 #include <mutex>
 #include <optional>
 
@@ -21,6 +22,7 @@ constexpr const char* kLayoutFile = "cluster.toml";
 // The layout until all keys are there. An attempt that was interrupted may be repeated.
 constexpr const char* kDraftFile = "cluster.toml.unfinished";
 constexpr const char* kKeysFolder = "keys";
+constexpr const char* kAuthority = "authority";  // Its folder among those.
 constexpr std::size_t kMaxLayoutBytes = std::size_t{8} << 20;
 
 Keys keys_in(const Path& cluster, const std::string& name) {
@@ -56,19 +58,43 @@ void write_private_file(const Path& path, std::string_view content) {
   }
 }
 
+void write_credentials(const Path& cluster, const std::string& name,
+                       const Credentials& credentials) {
+  const Keys keys = keys_in(cluster, name);
+  make_private_folder(keys.private_key.parent_path());
+  write_private_file(keys.certificate, credentials.certificate);
+  write_private_file(keys.private_key, credentials.private_key);
+}
+
+void issue(const Path& cluster, const Authority& authority, std::span<const Node> nodes) {
+  for (const Node& node : nodes) {
+    write_credentials(cluster, node.name(), authority.issue(node.name(), node.address));
+  }
+}
+
 void write_keys(const Path& cluster, const Layout& layout) {
   const Authority authority(layout.cluster_id);
-  const auto issue = [&](const std::string& name, const std::string& address) {
-    const Keys keys = keys_in(cluster, name);
-    const Credentials credentials = authority.issue(name, address);
-    make_private_folder(keys.private_key.parent_path());
-    write_private_file(keys.certificate, credentials.certificate);
-    write_private_file(keys.private_key, credentials.private_key);
-  };
   make_private_folder(cluster / kKeysFolder);
-  issue(kOperator, "");
-  for (const Node& node : layout.nodes) issue(node.name(), node.address);
-  write_file(keys_in(cluster, kOperator).authority, authority.certificate());
+  write_credentials(cluster, kAuthority, authority.credentials());
+  write_credentials(cluster, kOperator, authority.issue(kOperator, ""));
+  issue(cluster, authority, layout.nodes);
+  write_file(keys_in(cluster, kOperator).authority, authority.credentials().certificate);
+}
+
+Descriptor lock_for_writing(const Path& cluster) {
+  Descriptor lock = lock_directory(cluster);
+  if (!lock) throw BadInput("another command is writing to " + cluster.string());
+  return lock;
+}
+
+// The same for all, so that each takes the first ports that are free on its machine.
+std::uint16_t port_of_the_pool(const Layout& layout) {
+  std::uint32_t unused = 0;
+  for (const Node& node : layout.nodes) {
+    if (node.address.empty()) return node.first_port;
+    unused = std::max<std::uint32_t>(unused, node.first_port + kPortsPerNode);
+  }
+  return std::min<std::uint32_t>(unused, UINT16_MAX);
 }
 
 }  // namespace
@@ -78,6 +104,36 @@ struct Node::Whereabouts {
   std::optional<Location> heard;
   std::list<std::function<void()>> watchers;
 };
+
+struct Layout::LaterHosts {
+  std::mutex mutex;
+  std::map<std::uint32_t, Node> by_index;
+};
+
+const Node* Layout::host(std::uint32_t index) const {
+  const auto key = [](const Node& node) { return std::pair(node.role, node.index); };
+  const std::pair wanted(RoleKind::kHost, index);
+  const auto listed = std::ranges::lower_bound(nodes, wanted, {}, key);
+  if (listed != nodes.end() && key(*listed) == wanted) return &*listed;
+  if (!later_hosts || index >= kMaxHosts) return nullptr;
+  const std::lock_guard lock(later_hosts->mutex);
+  const auto [place, is_new] =
+      later_hosts->by_index.try_emplace(index, Node{RoleKind::kHost, index});
+  if (is_new) place->second.whereabouts = std::make_shared<Node::Whereabouts>();
+  return &place->second;
+}
+
+std::uint32_t Layout::hosts_heard_of() const {
+  if (later_hosts) {
+    const std::lock_guard lock(later_hosts->mutex);
+    const auto& later = later_hosts->by_index;
+    const auto last = std::find_if(later.rbegin(), later.rend(), [](const auto& entry) {
+      return !entry.second.latest().address.empty();
+    });
+    if (last != later.rend()) return last->first + 1;
+  }
+  return std::ranges::count(nodes, RoleKind::kHost, &Node::role);
+}
 
 Node Node::latest() const {
   Node node = *this;
@@ -109,6 +165,7 @@ std::shared_ptr<void> Node::on_move(std::function<void()> moved) const {
 ClusterDirectory::ClusterDirectory(const Path& path, Layout layout)
     : path_(std::filesystem::absolute(path)), layout_(std::move(layout)) {
   for (Node& node : layout_.nodes) node.whereabouts = std::make_shared<Node::Whereabouts>();
+  layout_.later_hosts = std::make_shared<Layout::LaterHosts>();
 }
 
 void ClusterDirectory::relocate(const Node& node, const Location& location) {
@@ -120,8 +177,7 @@ void ClusterDirectory::relocate(const Node& node, const Location& location) {
 
 ClusterDirectory ClusterDirectory::create(const Path& path, const Layout& layout) {
   validate(layout);
-  const Descriptor lock = lock_directory(path);
-  if (!lock) throw BadInput("another command is writing to " + path.string());
+  const Descriptor lock = lock_for_writing(path);
   refuse_if_taken(path);
   write_file(path / kDraftFile, to_toml(layout));
   write_keys(path, layout);
@@ -138,6 +194,34 @@ ClusterDirectory ClusterDirectory::open(const Path& path) {
   } catch (const BadInput& error) {
     throw BadInput(fmt::format("{}: {}", file.string(), error.what()));
   }
+}
+
+std::vector<Node> ClusterDirectory::add_hosts(const Path& path, std::uint32_t count) {
+  open(path);  // Taking the lock would make the directory.
+  const Descriptor lock = lock_for_writing(path);
+  Layout layout = open(path).layout();
+  const std::uint32_t hosts = layout.with_role(RoleKind::kHost).size();
+  if (count == 0 || count > kMaxHosts - hosts) {
+    throw BadInput(
+        fmt::format("--count must be at least 1, and this cluster has room for {} more hosts",
+                    kMaxHosts - hosts));
+  }
+  const Keys own = keys_in(path, kAuthority);
+  if (access(own.private_key.c_str(), R_OK) != 0) {
+    throw BadInput(fmt::format(
+        "cannot read {}: {}. Only the directory that `init` wrote has that key, and none that was "
+        "written by 0.7.0 or earlier. Such a cluster needs new keys once",
+        own.private_key.string(), std::generic_category().message(errno)));
+  }
+  std::vector<Node> added(count, {.role = RoleKind::kHost, .first_port = port_of_the_pool(layout)});
+  for (std::uint32_t i = 0; i < count; ++i) added[i].index = hosts + i;
+  layout.nodes.insert(std::ranges::upper_bound(layout.nodes, RoleKind::kHost, {}, &Node::role),
+                      added.begin(), added.end());
+  validate(layout);
+  issue(path, Authority(own.authority, own.private_key), added);
+  sync_file_system(path);
+  write_file(path / kLayoutFile, to_toml(layout));
+  return added;
 }
 
 Keys ClusterDirectory::keys_of(const std::string& name) const {

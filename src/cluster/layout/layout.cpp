@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <charconv>
 #include <limits>
 #include <tuple>
 
@@ -52,6 +53,14 @@ std::vector<Node> Layout::with_role(RoleKind role) const {
 const Node* Layout::find(std::string_view name) const {
   const auto found = std::ranges::find(nodes, name, &Node::name);
   return found == nodes.end() ? nullptr : &*found;
+}
+
+const Node* Layout::certified(std::string_view name) const {
+  const std::string_view digits = name.substr(name.rfind('-') + 1);
+  std::uint32_t number = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), number);
+  const bool is_host = number > 0 && name == Node{RoleKind::kHost, number - 1}.name();
+  return is_host ? host(number - 1) : find(name);
 }
 
 void validate_place(const Node& node) {

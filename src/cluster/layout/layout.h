@@ -71,12 +71,25 @@ struct Layout {
   std::uint64_t cluster_id = 0;
   // Ordered by role, then index.
   std::vector<Node> nodes;
+  // The hosts that were added to the cluster since, as far as they have been asked for. All copies
+  // of a ClusterDirectory's layout share them. Without it there are none.
+  struct LaterHosts;
+  std::shared_ptr<LaterHosts> later_hosts;
 
   std::vector<Node> with_role(RoleKind role) const;
   // Null if no node has the name.
   const Node* find(std::string_view name) const;
 
-  bool operator==(const Layout&) const = default;
+  // These two also know each host that may have been added, as one of a pool. So use them only on
+  // the word of a certificate, or of a node that has seen one. Any thread may call them.
+  const Node* host(std::uint32_t index) const;
+  const Node* certified(std::string_view name) const;
+  // Those that are listed, and the later ones up to the last that has said where it is.
+  std::uint32_t hosts_heard_of() const;
+
+  bool operator==(const Layout& other) const {
+    return cluster_id == other.cluster_id && nodes == other.nodes;
+  }
 };
 
 // Throws BadInput unless each role has the right number of nodes, every address is well formed,
@@ -102,6 +115,11 @@ class ClusterDirectory {
   static ClusterDirectory create(const Path& path, const Layout& layout);
   // Throws BadInput if `path` holds no valid cluster.
   static ClusterDirectory open(const Path& path);
+
+  // Makes the keys of so many more hosts of a pool, lists them, and returns them. Throws BadInput
+  // if that is too many, or the authority's key is not there. If it fails, the cluster is as
+  // before.
+  static std::vector<Node> add_hosts(const Path& path, std::uint32_t count);
 
   const Path& path() const { return path_; }
   const Layout& layout() const { return layout_; }

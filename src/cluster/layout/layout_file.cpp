@@ -19,7 +19,7 @@ constexpr std::string_view kPreamble =
     R"(# A Layercast cluster. Every machine needs a copy of this file.
 # A node is named after its place in its list, and listens on {} ports from `port` on.
 # You may move a tower, or any other node: it tells the rest where it is. A host with no
-# address may run anywhere. Adding a host needs new keys: run `layercast init` again.
+# address may run anywhere. `layercast add-hosts` adds more of those.
 format = {}
 id = "{:016x}"
 )";

@@ -32,6 +32,10 @@ TEST(RollCall, AHostNamesOnlyHostsOfTheLayoutAndItsOwnSearch) {
   allowed.add(Range::only(as_relaying(0)));
   allowed.add(Range::only(as_searching(0)));
   EXPECT_EQ(told, allowed);
+
+  layout.host(3)->note_location({"127.0.0.1", 7400});  // It was added since.
+  ASSERT_TRUE(cluster.loop.run_until([&] { return told.contains(3); }, kPatience));
+  EXPECT_FALSE(told.contains(4));
 }
 
 }  // namespace

@@ -177,6 +177,20 @@ TEST(LoopbackLayout, SaysWhenThePortsRunOut) {
               ThrowsMessage<MachineFailure>(HasSubstr("free ports")));
 }
 
+TEST(ClusterDirectory, KnowsALaterHostOnlyByItsExactName) {
+  const TemporaryDirectory directory;
+  const Layout old = ClusterDirectory::create(directory / "cluster", venue()).layout();
+  const std::vector<Node> added = ClusterDirectory::add_hosts(directory / "cluster", 2);
+  EXPECT_EQ(*ClusterDirectory::open(directory / "cluster").layout().find("host-4"), added.at(1));
+  EXPECT_EQ(old.find("host-4"), nullptr);
+  EXPECT_EQ(old.certified("host-4")->index, 3);
+  EXPECT_EQ(old.certified("host-2"), old.find("host-2"));
+  EXPECT_EQ(old.certified("tower-2"), old.find("tower-2"));
+  for (const char* name : {"host-0", "host-04", "host-4x", "host-20001", "host-", "tower-3", ""}) {
+    EXPECT_EQ(old.certified(name), nullptr) << name;
+  }
+}
+
 TEST(ClusterDirectory, LetsANodeMoveToWhereAnotherIsListed) {
   const TemporaryDirectory directory;
   ClusterDirectory cluster = ClusterDirectory::create(directory / "cluster", venue());

@@ -14,6 +14,8 @@ bool is_address(const std::string& text) {
 }
 
 const Node* node_of(const wire::RegistryNews::Entry& entry, const Layout& layout) {
+  if (entry.role() == static_cast<std::uint32_t>(RoleKind::kHost))
+    return layout.host(entry.index());
   const auto key = [](const Node& node) {
     return std::pair(static_cast<std::uint32_t>(node.role), node.index);
   };

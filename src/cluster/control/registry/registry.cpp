@@ -35,7 +35,10 @@ RegistryEntry Registry::entry_of(const Node& node) {
 void Registry::accept(std::unique_ptr<Link> link) {
   RegistryNews all{.seen_at = link->peer_address()};
   for (const Node& node : layout_.nodes) {
-    if (node.role != RoleKind::kHost || moves_[&node] > 0) all.entries.push_back(entry_of(node));
+    if (node.role != RoleKind::kHost) all.entries.push_back(entry_of(node));
+  }
+  for (const auto& [node, moves] : moves_) {
+    if (node->role == RoleKind::kHost && moves > 0) all.entries.push_back(entry_of(*node));
   }
   link->send(serialize(all));
   link->keep_alive_sparingly();

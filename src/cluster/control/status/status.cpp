@@ -16,9 +16,10 @@ namespace {
 constexpr const char* kService = "status";
 constexpr Duration kBeat = std::chrono::milliseconds(200);
 
-// With those before its last that it leaves out.
-std::uint32_t hosts_known_to(const Layout& layout) {
-  const std::vector<Node> hosts = layout.with_role(RoleKind::kHost);
+// Up to the last that has an address. A node need not list the others, which say where they are.
+std::uint32_t hosts_to_list(const Layout& layout) {
+  std::vector<Node> hosts = layout.with_role(RoleKind::kHost);
+  std::erase_if(hosts, [](const Node& host) { return host.address.empty(); });
   return hosts.empty() ? 0 : hosts.back().index + 1;
 }
 
@@ -97,7 +98,10 @@ void drop_what_other_roles_say(RoleKind role, wire::NodeStatus& status) {
 }  // namespace
 
 StatusService::StatusService(const NodeContext& context, Role& role)
-    : context_(context), role_(role), start_(random_id()), hosts_(hosts_known_to(context.layout)) {
+    : context_(context),
+      role_(role),
+      start_(random_id()),
+      hosts_(context.layout.with_role(RoleKind::kHost).size()) {
   service_ = context.network.serve(kService, [this](std::unique_ptr<Link> link) {
     if (link->peer() != kOperator) return;
     resources_ = own_resources(context_.data_directory);
@@ -192,7 +196,7 @@ void StatusService::carry_out(const TrialOrder& order, const std::shared_ptr<Tri
 }
 
 StatusMonitor::StatusMonitor(Network& network, const Layout& layout, Changed changed)
-    : changed_(std::move(changed)), hosts_(hosts_known_to(layout)) {
+    : changed_(std::move(changed)), hosts_(hosts_to_list(layout)) {
   for (const Node& node : layout.nodes) nodes_.push_back({.node = node});
   for (NodeState& state : nodes_) {
     const auto opened = [this, node = links_.size()] { send_order(node); };

@@ -68,7 +68,7 @@ struct NodeState {
   RoleStatus status;
   // Why it was refused, if it runs another version.
   std::string conflict;
-  // Its layout lacks some of the operator's hosts.
+  // Its layout lacks hosts whose addresses the operator's has.
   bool is_misled = false;
   TrialResult trial;
   std::optional<Resources> resources;

@@ -88,9 +88,11 @@ void KnownRun::begin(RunSettings settings, std::string signed_text) {
   spdlog::info("run {:016x} is the cluster's run {}", settings.id, settings.serial);
   if (!settings.blank) keep_time_of({settings.id, settings.serial});
   has_rival_ = false;
-  // A node whose cluster.toml lacks some of the run's hosts could not dial them.
-  const bool reshapes = !settings.left_out.empty() && settings.hosts == hosts_;
-  places_ = reshapes ? TreePlaces(hosts_, settings.left_out) : TreePlaces(hosts_);
+  // Hosts may have been added since this node started, or since the run was made.
+  const std::uint32_t hosts = std::min(settings.hosts, kMaxHosts);
+  places_ = settings.left_out.empty() || hosts < settings.hosts
+                ? TreePlaces(std::max(hosts_, hosts))
+                : TreePlaces(hosts, settings.left_out);
   fixed_ = std::make_shared<const FixedRun>(std::move(settings), std::move(signed_text));
   handlers_.run_began();
 }

@@ -74,7 +74,7 @@ std::uint32_t TreePlaces::swapped(std::uint32_t index) const {
 }
 
 std::uint32_t TreePlaces::places_for(std::uint32_t host) const {
-  return swapped(host) < taking_part_ ? taking_part_ : hosts_;
+  return swapped(host) < taking_part_ ? taking_part_ : std::max(hosts_, host + 1);
 }
 
 std::vector<NodeId> TreePlaces::parents_of(std::uint32_t host) const {

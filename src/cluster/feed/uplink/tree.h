@@ -55,6 +55,7 @@ class TreePlaces {
     return {id.role, id.is_tower() ? id.index : swapped(id.index)};
   }
   // The places that this host may read from: those that are left out only if it is one of them.
+  // A host that was added later comes after them all.
   std::uint32_t places_for(std::uint32_t host) const;
   // Its regular candidates, as hosts and towers.
   std::vector<NodeId> parents_of(std::uint32_t host) const;
