@@ -1,6 +1,6 @@
 # V300: With ten hosts to a core, a short pause of both towers costs outcomes
 
-Status: open
+Status: fixed
 Found by: a model's test of 1033be44.
 
 ## How it showed
@@ -21,7 +21,11 @@ We timed the calls into OpenSSL 3.0.19 on the hosts' core, over two pauses each:
 Layercast leaves the key exchange to the machine. OpenSSL's default is X25519, but the test machine's `openssl.cnf` puts P-384 first.
 At each end, parsing the certificate takes 0.4 ms and checking it 0.2 ms.
 
-## What was tried
+## Fix
+
+Hosts seek no spares while the towers themselves are down. [The decision](../decisions/handshakes.md) has the rule and its figures.
+
+## What was tried before
 
 Each figure is the share of one run's outcomes that was missed, in percent. The runs alternated, on two vCPUs of a busy machine.
 Those with a star missed far from the pauses too, so they overstate the harm. A sixth run of the first three was refused for lack of free CPU.
@@ -33,8 +37,9 @@ Those with a star missed far from the pauses too, so they overstate the harm. A 
 | [X25519 first](../patches/handshakes-x25519.patch) | 13; 3.4\*; 0; 0; 0 | It is no full cure: the run that was timed missed 3% too. It helps only by overruling a machine that prefers a stronger exchange. |
 | [Handshakes on an idle thread](../patches/handshakes-idle-thread.patch) | 0; 0; 15\*; 0.01; 0; 8.1\* | Receivers can then hold up the link to a tower. Its one run of the case had 160 outcomes `feed` and 160 `off_air`, beside 1,307 `missed`. |
 
-None went through the fault schedules. Next we would try the idle thread for spare relays alone, so that links to towers and regular relays keep their priority.
+None went through the fault schedules.
 
 ## Test
 
 `tests/cases`, case V300. A fast machine, or one with OpenSSL's default settings, may not show the bug.
+`TreeModel.TowersThatAreDownSetOffNoSearchAtFirstAndThenANarrowOne` counts the dials on any machine.

@@ -1,6 +1,6 @@
 # V301: A host that restarts while the back end is short of CPU is `cut_off`, with no cut
 
-Status: open
+Status: fixed
 Found by: an independent tester, a model.
 
 ## How it showed
@@ -19,6 +19,14 @@ Two rules of `ContactLog::extend` each make a cut of slow handshakes, as tests w
 
 ## Fix
 
+While a handshake waits, the dialler's kernel sends a TCP keep-alive probe each second. The peer's kernel answers it, even for a connection that nobody has accepted, and a cut does not.
+The time of that answer counts as a new connection would, and comes within the 1.5 s that make a cut. A process heeds connections once it is 0.8 s old, so an ordinary restart keeps its excuse.
+
+We had planned quick dials beside the waiting handshake. They would change how every link dials, and each would take a place in a stopped peer's queue. With a thousand hosts that queue
+would be full in a second, and a full queue drops dials as a cut does. Probes need no new connection.
+
+## What failed before
+
 Two attempts failed. [The patch](../patches/absence-first-handshakes.patch) has the second, and the unit tests of both.
 
 | Attempt | The case | What it breaks |
@@ -28,13 +36,13 @@ Two attempts failed. [The patch](../patches/absence-first-handshakes.patch) has 
 
 The older tests of the evidence pass with either. Neither went through the sweep or the schedules.
 
-The log gets the same input from a slow peer as from a cut just after the connection. So a fix needs new evidence, such as quick dials beside a handshake that waits:
-a busy peer's kernel takes them, and a cut does not. That is untried. It changes the dialling of every link, where [an earlier change](../decisions/dialling.md) broke three schedules.
+The log gets the same input from a slow peer as from a cut just after the connection. So a fix needed new evidence.
 
 ## Cost
 
-None.
+Five more system calls for each dial. A start's first second still counts as time away, whatever holds up its handshakes.
 
 ## Test
 
-`tests/cases`, case V301, which is expected to fail. The peers' processes accept nobody for 4 s, in place of a lack of CPU. It showed in 7 runs of 7, and in none of 3 with `--control`.
+`tests/cases`, case V301. The peers' processes accept nobody for 4 s, in place of a lack of CPU. It showed in 7 runs of 7, and in none of 3 with `--control`.
+`Links.KeepHearingFromTheKernelOfAHungProcess` checks the probes, and three tests of `ContactLog` the rule and both earlier failures.

@@ -1,0 +1,13 @@
+# Y14: A run that is refused breaks the run on air
+
+Status: fixed
+Found by: a model's independent check of 491e7f72.
+
+- Showed: ten hosts shared two cores, at 70% of the advised crowd. A second `run` asked for too many phones, and was refused. The first missed 8,000 to 15,000 outcomes, and was `broken` in three runs of three.
+- Cause: each host started 16 trial receivers at once, and a starting receiver has the host's priority. Only the timing that follows took idle time. Towers planned and timed at their own priority too.
+- Fix: all of a trial beside a run takes idle time, on hosts and towers, and so do the processes that it starts. Its receivers start one by one.
+  An idle process still weighs 3 with the scheduler, and a receiver on air 15, so 80 of them on a core would outweigh the phones.
+- Without `--replace`, a second run is now refused before any trial: see [Y16](Y16-a-second-run-ends-the-match.md).
+- Cost: beside a run that leaves no idle time, a trial takes longer.
+- What is left: the second operator's handshakes, two or three to a host, keep the node's priority. The sample of receivers that times a machine wakes all at once for its one segment.
+- Test: `HostsTrial.StartsItsReceiversInIdleTime`.
