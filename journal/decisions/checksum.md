@@ -115,6 +115,9 @@ CPU microseconds for one more phone and segment, at 0.5% above the smallest budg
 
 By the medians that is 1.26 and 1.21 times as fast. One run of football was slower than its rival, 22.0 for 19.2.
 
+Drawing the keys takes 6.8 µs for a segment of 501 source packets, once in each process. A Kestrel phone saves about 3.5 µs, so a receiver
+that plays only one phone pays about 3 µs more than before, and one of two breaks even.
+
 ## Other choices
 
 - **The run is only in the mask.** The checker compares a rehearsal's plans with a simulation's, which has another run. It takes the

@@ -42,3 +42,6 @@ header of its own.
 
 Before and after, `plan --json` had the same values and `simulate` the same 10,000 outcomes, in nine scenarios and budgets. Three of those
 were near the smallest budget. The stored runs of every release replay as they did, and the pinned bytes of versions 1 to 4 are unchanged.
+
+Side by side, a Kestrel phone took 18.6 to 19.0 µs before and 18.8 to 19.1 after, in three runs. An earlier pair, one after the other on a busy
+machine, gave 18.8 and 23.2, with no difference in two other scenarios. Planning took the same time.
