@@ -38,7 +38,8 @@ ContactLog::ContactLog(Instant started) : started_(started) {
 
 void ContactLog::note_pause(Instant from, Instant to) {
   pauses_.add(between(from, to));
-  woke_at_ = held_until_ = to;
+  woke_at_ = std::max(woke_at_, to);
+  held_until_ = std::max(held_until_, to);
 }
 
 void ContactLog::note_stall(Instant from, Instant to) {

@@ -42,7 +42,8 @@ class ContactLog {
 
   Instant started() const { return started_; }
 
-  // Before the next note().
+  // Before the next note(). One that is told later counts only as time away, and against the host's
+  // own delay.
   void note_pause(Instant from, Instant to);
   // Nothing says whether it was paused then, or waited for a CPU or a slow link.
   void note_stall(Instant from, Instant to);

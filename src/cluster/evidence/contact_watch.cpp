@@ -8,6 +8,12 @@
 #include "cluster/feed/timing.h"
 
 namespace layercast::inline evidence {
+namespace {
+
+// A host may wait for days for its first run.
+constexpr std::size_t kMostSetAside = 64;
+
+}  // namespace
 
 ContactWatch::ContactWatch(Handlers handlers, Instant started)
     : handlers_(std::move(handlers)), log_(started) {}
@@ -20,8 +26,12 @@ void ContactWatch::watch_for(const Scenario& scenario) {
     looked_at_ = BootClock::now();
     log_.note(looked_at_, Duration::max(), {{}, looked_at_, looked_at_, looked_at_});
   }
-  gaps_ = GapWatch(scenario);
-  pause_watch_.emplace(scenario);
+  shortest_pause_ = shortest_pause_in(scenario);
+  gaps_ = GapWatch(shortest_pause_);
+  pause_watch_.emplace(shortest_pause_);
+  for (const PauseWatch::Pause& pause : std::exchange(set_aside_, {})) {
+    if (pause.to - pause.from >= shortest_pause_) weigh_pause(pause);
+  }
   sleep_for(kLookPeriod);
 }
 
@@ -31,10 +41,8 @@ void ContactWatch::look() {
   const Instant before = std::exchange(looked_at_, now);
   gaps_.excuse(std::min(now - asleep_since_, asleep_for_));
   if (gaps_.find_gap()) {
-    const std::optional<PauseWatch::Pause> pause = pause_watch_->take_pause();
-    if (pause && pause->to > before) {
-      const Instant from = std::max(pause->from, before);
-      gaps_.counts_queueing() ? note_pause(from, pause->to) : log_.note_stall(from, pause->to);
+    for (const PauseWatch::Pause& pause : pause_watch_->take_pauses()) {
+      if (pause.to > before) weigh_pause({std::max(pause.from, before), pause.to});
     }
   }
   if (now - fed_at_ > kSilence) handlers_.ask_collectors();
@@ -46,6 +54,15 @@ void ContactWatch::look() {
 void ContactWatch::sleep_for(Duration time) {
   asleep_since_ = BootClock::now();
   asleep_for_ = time;
+}
+
+void ContactWatch::weigh_pause(PauseWatch::Pause pause) {
+  if (gaps_.shortest_gap() < shortest_pause_ && pause.to - pause.from < shortest_pause_) {
+    if (set_aside_.size() == kMostSetAside) set_aside_.erase(set_aside_.begin());
+    return set_aside_.push_back(pause);
+  }
+  gaps_.counts_queueing() ? note_pause(pause.from, pause.to)
+                          : log_.note_stall(pause.from, pause.to);
 }
 
 void ContactWatch::note_pause(Instant from, Instant to) {

@@ -27,7 +27,8 @@ class ContactWatch {
   // Throws MachineFailure if there is no thread to be had, as does watch_for().
   explicit ContactWatch(Handlers handlers, Instant started = BootClock::now());
 
-  // From now on it notices the pauses that matter to this scenario.
+  // From now on it notices the pauses that matter to this scenario. Before the first call it keeps
+  // aside those that matter only to some, and this one's are then noted.
   void watch_for(const Scenario& scenario);
   // It notices nothing until then.
   void rest() { pause_watch_.reset(); }
@@ -39,17 +40,21 @@ class ContactWatch {
 
   void note_bundle(Instant now) { fed_at_ = now; }
   void note_pause(Instant from, Instant to);
+  // As note_pause(), for one that may be too brief to matter.
+  void weigh_pause(PauseWatch::Pause pause);
   // Since the last call.
   std::vector<PauseWatch::Pause> take_pauses() { return std::exchange(pauses_, {}); }
 
   ContactLog& log() { return log_; }
-  Duration shortest_pause() const { return gaps_.shortest_gap(); }
+  Duration shortest_pause() const { return shortest_pause_; }
 
  private:
   Handlers handlers_;
   ContactLog log_;
-  GapWatch gaps_{Scenario()};  // Of the loop's own thread.
-  std::optional<PauseWatch> pause_watch_{Scenario()};
+  Duration shortest_pause_ = shortest_pause_in(Scenario());
+  GapWatch gaps_;  // Of the loop's own thread.
+  std::optional<PauseWatch> pause_watch_{std::in_place};
+  std::vector<PauseWatch::Pause> set_aside_;
   std::vector<PauseWatch::Pause> pauses_;
   Instant fed_at_;
   Instant looked_at_ = BootClock::now();

@@ -9,22 +9,17 @@
 #include <utility>
 
 namespace layercast::inline evidence {
-namespace {
 
-using namespace std::chrono_literals;
-
-// A quarter of the time allowed, or half of what a spread leaves of it, but well above the kernel's
-// tick, by which the counts may lag.
-Duration shortest_gap_in(const Scenario& scenario) {
+// A quarter of the time allowed, or half of what a spread leaves of it.
+Duration shortest_pause_in(const Scenario& scenario) {
   const SegmentTimes times = scenario.times();
-  return std::clamp<Duration>(std::min(times.time_allowed() / 4, times.margin() / 2), 50ms, 250ms);
+  return std::clamp<Duration>(std::min(times.time_allowed() / 4, times.margin() / 2),
+                              kBriefestPause, std::chrono::milliseconds(250));
 }
 
-}  // namespace
-
-GapWatch::GapWatch(const Scenario& scenario)
+GapWatch::GapWatch(Duration shortest_gap)
     : counts_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)),
-      shortest_gap_(shortest_gap_in(scenario)),
+      shortest_gap_(shortest_gap),
       last_(take_reading()) {}
 
 std::optional<Instant> GapWatch::find_gap() {

@@ -8,13 +8,19 @@
 
 namespace layercast::inline evidence {
 
+// Well above the kernel's tick, by which its counts may lag.
+inline constexpr Duration kBriefestPause = std::chrono::milliseconds(50);
+
+// No shorter pause matters to the scenario's deadline.
+Duration shortest_pause_in(const Scenario& scenario);
+
 // Tells a pause from overload. A thread that is short of CPU is always either running or in a run
 // queue, and the kernel counts both. Time spent in neither, and not asleep by choice, is a gap: a
 // stop signal, a freezer, a debugger or a suspended machine. It watches the thread that makes it.
 class GapWatch {
  public:
-  // It overlooks gaps that are too short to matter to the scenario's deadline.
-  explicit GapWatch(const Scenario& scenario);
+  // It overlooks shorter gaps.
+  explicit GapWatch(Duration shortest_gap = kBriefestPause);
 
   Duration shortest_gap() const { return shortest_gap_; }
 

@@ -4,18 +4,17 @@
 #include <system_error>
 #include <utility>
 
-#include "cluster/evidence/gap_watch.h"
 #include "core/base/error.h"
 
 namespace layercast::inline evidence {
 
-PauseWatch::PauseWatch(const Scenario& scenario) {
+PauseWatch::PauseWatch(Duration shortest) {
   try {
-    thread_ = std::thread([this, &scenario] { watch(scenario); });
+    thread_ = std::thread([this, shortest] { watch(shortest); });
   } catch (const std::system_error& error) {
     throw MachineFailure("cannot start a thread: " + error.code().message());
   }
-  take_pause();
+  take_pauses();
 }
 
 PauseWatch::~PauseWatch() {
@@ -27,24 +26,27 @@ PauseWatch::~PauseWatch() {
   thread_.join();
 }
 
-std::optional<PauseWatch::Pause> PauseWatch::take_pause() {
+std::vector<PauseWatch::Pause> PauseWatch::take_pauses() {
   std::unique_lock lock(mutex_);
   asked_ = true;
   changed_.notify_all();
   changed_.wait(lock, [this] { return !asked_; });
-  return std::exchange(pause_, std::nullopt);
+  return std::exchange(pauses_, {});
 }
 
-void PauseWatch::watch(const Scenario& scenario) {
+void PauseWatch::watch(Duration shortest) {
   std::unique_lock lock(mutex_);
-  GapWatch gaps(scenario);
+  GapWatch gaps(shortest);
   // A pause may hide in a nap for as long as the nap lasts.
-  const Duration nap = gaps.shortest_gap() / 2;
+  const Duration nap = shortest / 2;
   while (!stopping_) {
     const Instant asleep = BootClock::now();
     changed_.wait_for(lock, nap, [this] { return asked_ || stopping_; });
     gaps.excuse(std::min(BootClock::now() - asleep, nap));
-    if (gaps.find_gap()) pause_ = {pause_ ? pause_->from : asleep, BootClock::now()};
+    if (gaps.find_gap()) {
+      if (pauses_.empty() || asleep - pauses_.back().to >= shortest) pauses_.push_back({asleep});
+      pauses_.back().to = BootClock::now();
+    }
     if (std::exchange(asked_, false)) changed_.notify_all();
   }
 }

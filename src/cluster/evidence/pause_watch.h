@@ -5,10 +5,10 @@
 
 #include <condition_variable>
 #include <mutex>
-#include <optional>
 #include <thread>
+#include <vector>
 
-#include "core/scenario/scenario.h"
+#include "cluster/evidence/gap_watch.h"
 #include "os/clock.h"
 
 namespace layercast::inline evidence {
@@ -21,22 +21,22 @@ class PauseWatch {
   };
 
   // Throws MachineFailure if there is no thread to be had.
-  explicit PauseWatch(const Scenario& scenario);
+  explicit PauseWatch(Duration shortest = kBriefestPause);
   ~PauseWatch();
 
-  // From when the thread last ran before the first pause since the last call, to the end of the
-  // last pause, if there was one. It waits for the thread to look, so no pause before the call is
+  // Those since the last call, each from when the thread last ran before it. Two with less than the
+  // shortest between them are one. It waits for the thread to look, so no pause before the call is
   // overlooked.
-  std::optional<Pause> take_pause();
+  std::vector<Pause> take_pauses();
 
  private:
-  void watch(const Scenario& scenario);
+  void watch(Duration shortest);
 
   std::mutex mutex_;
   std::condition_variable changed_;
   bool asked_ = false;
   bool stopping_ = false;
-  std::optional<Pause> pause_;
+  std::vector<Pause> pauses_;
   std::thread thread_;
 };
 

@@ -66,7 +66,7 @@ class Host final : public Role {
                         .child_unsaved = std::bind_front(&Reporter::mark_unsaved, &reporter_),
                         .first_played = std::bind_front(&Host::first_played, this)}),
         looks_(context.loop.every(kLookPeriod, [this] { look(); })) {
-    if (start.pause) watch_.note_pause(start.pause->from, start.pause->to);
+    for (const PauseWatch::Pause& pause : start.pauses) watch_.weigh_pause(pause);
     feed_.note_own_disk(reporter_.serial_on_disk());
     // It may never learn the run time, and so how much of that was on air.
     if (start.failed_for + start.failed_before_reboot >= kLead / 2) reporter_.mark();

@@ -3,7 +3,7 @@
 #pragma once
 
 #include <memory>
-#include <optional>
+#include <vector>
 
 #include "cluster/evidence/pause_watch.h"
 #include "cluster/node/role.h"
@@ -13,7 +13,7 @@ namespace layercast::inline host {
 // When the process began, and how it stood still before it became a host.
 struct ProcessStart {
   Instant at = BootClock::now();
-  std::optional<PauseWatch::Pause> pause;
+  std::vector<PauseWatch::Pause> pauses;
   // The starts before it that failed.
   Instant failed_from;
   Duration failed_for{};

@@ -21,7 +21,7 @@ void spin_for(Duration time) {
 }
 
 TEST(GapWatch, TimeSpentNeitherRunningNorQueuedIsAGap) {
-  GapWatch watch(kShortDeadline);
+  GapWatch watch(shortest_pause_in(kShortDeadline));
   const Instant before = BootClock::now();
   watch.excuse(20ms);
   std::this_thread::sleep_for(600ms);
@@ -35,7 +35,7 @@ TEST(GapWatch, TimeSpentNeitherRunningNorQueuedIsAGap) {
 TEST(GapWatch, ChosenSleepIsNoGap) {
   const TestClock clock;
   TestClock::hold();
-  GapWatch watch(kShortDeadline);
+  GapWatch watch(shortest_pause_in(kShortDeadline));
   watch.excuse(300ms);
   TestClock::advance(301ms);
   EXPECT_FALSE(watch.find_gap());
@@ -48,7 +48,7 @@ TEST(GapWatch, StarvationIsNoGap) {
     ASSERT_EQ(sched_setaffinity(0, sizeof one_core, &one_core), 0);
     std::vector<std::jthread> rivals(8);
     for (std::jthread& rival : rivals) rival = std::jthread(spin_for, 500ms);
-    GapWatch watch(kShortDeadline);
+    GapWatch watch(shortest_pause_in(kShortDeadline));
     spin_for(500ms);
     EXPECT_FALSE(watch.find_gap());
   }).join();

@@ -83,7 +83,7 @@ Descriptor place_node(ClusterDirectory& cluster, const NodeRequest& request) {
 void run_node(const NodeRequest& request, const FailedStarts& failed_starts) {
   // A host answers for its time from here, however long its disk takes.
   const Instant started = BootClock::now();
-  std::optional<PauseWatch> pauses{Scenario()};
+  std::optional<PauseWatch> pauses(std::in_place);
   ClusterDirectory cluster = ClusterDirectory::open(request.cluster);
   const Descriptor ports = place_node(cluster, request);
   const Node& self = node_named(cluster, request.name);
@@ -118,7 +118,7 @@ void run_node(const NodeRequest& request, const FailedStarts& failed_starts) {
                             .network = network,
                             .metrics = metrics};
   const MetricsPage metrics_page(context);
-  const ProcessStart start{started, pauses->take_pause(), failed_starts.since(),
+  const ProcessStart start{started, pauses->take_pauses(), failed_starts.since(),
                            failed_starts.length(), failed_starts.before_reboot()};
   pauses.reset();
   const std::unique_ptr<Role> role = start_role(context, request, start);
