@@ -24,8 +24,7 @@ class NodeCommand : public Command {
   }
 
   ExitStatus run() override {
-    FailedStarts failed_starts(request_.data_directory);
-    failed_starts.note_try(BootClock::now());
+    FailedStarts failed_starts = note_try();
     try {
       return start(failed_starts);
     } catch (const BadInput&) {
@@ -34,18 +33,27 @@ class NodeCommand : public Command {
       if (!is_host(request_)) throw;
       if (!once_) show_failed_supervisor(request_);
       failed_starts.note_failure(BootClock::now());
-      failed_starts.leave_word();
+      if (!failed_starts.leave_word()) tell_towers_of_failed_start(request_);
       throw;
     }
+  }
+
+  // Its watch must be over before the companion is made.
+  FailedStarts note_try() const {
+    const StartWatch watch(request_);
+    FailedStarts failed_starts(request_.data_directory);
+    failed_starts.note_try(BootClock::now());
+    return failed_starts;
   }
 
   ExitStatus start(const FailedStarts& failed_starts) {
     if (!once_) return supervise_node(request_);
     const Descriptor companion = accompany_if_needed(request_);
+    StartWatch watch(request_);
     std::optional<OnFatalSignal> crash;
     if (is_host(request_)) crash.emplace(failed_starts.last_words());
     use_threads(1);  // A tower that plans must leave the other cores to the phones.
-    run_node(request_, failed_starts);
+    run_node(request_, failed_starts, watch);
     return ExitStatus::kSuccess;
   }
 

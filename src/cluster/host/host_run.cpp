@@ -286,7 +286,7 @@ void HostRun::note_resumption(Instant now) {
   const Duration delay =
       watch_.log().own_delay(clock_->latest_start, now) + std::max(failing, Duration::zero());
   if (delay > Duration::zero()) {
-    const std::uint32_t segments = 1 + delay / scenario_.times().frame_length();
+    const std::uint32_t segments = segments_to_resume_after(delay, scenario_.times().frame_length());
     segments_to_resume_ = std::max(segments_to_resume_, segments);
   }
   if (receivers_started_at_) down_until_ = clock_->at_least(*receivers_started_at_);

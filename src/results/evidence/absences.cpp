@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "results/evidence/edges_of_cuts.h"
+#include "results/evidence/slow_resumes.h"
 
 namespace layercast::inline results {
 
@@ -12,6 +13,7 @@ Absences::Absences(const RunSettings& settings, const Holdings& holdings,
       gaps_(find_gaps(settings, holdings, records)),
       accounted_(segments_accounted_for(settings, holdings, records)),
       forgotten_of_hosts_(find_forgotten(holdings, records).of_hosts),
+      slow_resumes_(find_slow_resumes(settings, holdings, records)),
       clocks_(settings, holdings, records, readings) {
   const bool weighs_lost_hosts = format_of_run(records) > kFormatOf06;
   for (const Gaps& gaps : gaps_) {
@@ -26,9 +28,6 @@ Absences::Absences(const RunSettings& settings, const Holdings& holdings,
   }
   for (const Incarnation& record : records) {
     if (record.previous) reached_the_dead_.add(record.previous->fed);
-    if (record.mark && record.mark->slow_resume > 0 && record.host < settings.hosts) {
-      slow_resumes_[record.host] = std::max(slow_resumes_[record.host], record.mark->slow_resume);
-    }
   }
   for (const auto& [writer, held] : holdings) {
     const RangeSet segments = held.shared_with(RangeSet({0, settings.scenario.segments}));

@@ -25,7 +25,7 @@ class Absences {
   // For each host.
   const std::vector<Gaps>& gaps() const { return gaps_; }
 
-  // By host, what its marks say: see Incarnation::Mark::slow_resume.
+  // See find_slow_resumes().
   const std::map<std::uint32_t, std::uint32_t>& slow_resumes() const { return slow_resumes_; }
 
   // As attribute_missing_slots(), with all that other segments and the marks say of this one.

@@ -14,6 +14,7 @@
 #include "core/phone/outcome.h"
 #include "os/clock_reading.h"
 #include "results/format/fault_record.h"
+#include "results/format/held_start.h"
 #include "results/format/histogram.h"
 #include "results/format/versions.h"
 #include "results/format/witness_evidence.h"
@@ -30,6 +31,9 @@ inline constexpr std::uint32_t kSupervisorWriter = kFirstTowerWriter - 1;
 
 // A restarted host or receiver must decode again within this many segments.
 inline constexpr std::uint32_t kResumeSegments = 2;
+inline std::uint32_t segments_to_resume_after(Duration delay, Duration frame) {
+  return 1 + delay / frame;
+}
 
 // How a host's process ended.
 enum class Death : std::uint8_t {
@@ -141,6 +145,7 @@ struct Incarnation {
     std::optional<std::uint32_t> ended_before;
     // As Batch::short_of_memory, at a time when it had sealed or owed every earlier segment.
     std::optional<std::uint32_t> short_of_memory_before;
+    std::optional<HeldStart> held_start;
 
     bool operator==(const Mark&) const = default;
   };

@@ -259,6 +259,12 @@ Incarnation unseal_incarnation(const Report& report) {
       const auto& fault = mark.fault();
       incarnation.mark->fault = {unpack_time(fault.at_ns()), fault.index(), fault.has_lasted()};
     }
+    if (mark.has_held_start()) {
+      const auto& start = mark.held_start();
+      require(start.from_ns() <= start.to_ns());
+      incarnation.mark->held_start = {start.host(), unpack_time(start.from_ns()),
+                                      unpack_time(start.to_ns()), start.has_failed()};
+    }
     if (mark.has_read_at()) {
       incarnation.mark->reading = {Instant(unpack_time(mark.read_at().ns())),
                                    unpack_time(mark.at_most_ns()), unpack_time(mark.alone_for_ns()),
@@ -379,6 +385,13 @@ Report seal(const Incarnation& incarnation) {
       stored.set_at_ns(fault->at.count());
       stored.set_index(fault->index);
       stored.set_has_lasted(fault->has_lasted);
+    }
+    if (const auto& start = mark->held_start) {
+      auto& stored = *sealed.mutable_mark()->mutable_held_start();
+      stored.set_host(start->host);
+      stored.set_from_ns(start->from.count());
+      stored.set_to_ns(start->to.count());
+      stored.set_has_failed(start->has_failed);
     }
     if (mark->reading) {
       pack(mark->boot, mark->reading->at, *sealed.mutable_mark()->mutable_read_at());

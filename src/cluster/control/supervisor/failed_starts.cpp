@@ -119,7 +119,7 @@ std::vector<std::string> FailedStarts::environment_for_child() const {
   return variables;
 }
 
-void FailedStarts::leave_word() const { writer()(); }
+bool FailedStarts::leave_word() const { return writer()(); }
 
 void FailedStarts::move_word_to_disk() const {
   const Path spare = spare_file_of(data_directory_);
@@ -135,17 +135,18 @@ std::function<void()> FailedStarts::last_words() const {
   return failed.writer();
 }
 
-std::function<void()> FailedStarts::writer() const {
-  if (length_ == Duration::zero()) return [] {};
+std::function<bool()> FailedStarts::writer() const {
+  if (length_ == Duration::zero()) return [] { return true; };
   std::error_code ignored;
   return [has_progress = exists(data_directory_ / kProgressFile, ignored),
           file = data_directory_ / kFile, spare = spare_file_of(data_directory_),
           needs_spare = std::getenv(kVariable) == nullptr, word = text() + '\n'] {
     if (has_progress && put_word(file, word)) {
       unlink(spare.c_str());
-    } else if (needs_spare) {
-      put_word(spare, word);
+      return true;
     }
+    if (needs_spare) put_word(spare, word);
+    return false;
   };
 }
 

@@ -35,8 +35,9 @@ class FailedStarts {
 
   // This process's own, with what a child must know.
   std::vector<std::string> environment_for_child() const;
-  // It writes nothing into a directory that has no progress.
-  void leave_word() const;
+  // It writes nothing into a directory that has no progress. Returns false if there is word that
+  // would not outlast a reboot.
+  bool leave_word() const;
   // Once the node has its directory. Word that stayed in memory would outlast a wipe of that.
   void move_word_to_disk() const;
   // Leaves word that this try has failed too. The result is safe in a signal handler.
@@ -49,7 +50,7 @@ class FailedStarts {
   bool forget_if_it_has_run();
   void take(const std::string& word, bool was_handed);
   std::string text() const;
-  std::function<void()> writer() const;
+  std::function<bool()> writer() const;
 
   const Path data_directory_;
   FileTime idle_since_ = FileTime::min();  // No progress was written after this.

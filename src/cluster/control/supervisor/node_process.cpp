@@ -11,6 +11,7 @@
 #include "cluster/control/registry/registry.h"
 #include "cluster/control/status/status.h"
 #include "cluster/control/stop_request.h"
+#include "cluster/feed/timing.h"
 #include "cluster/host/host.h"
 #include "cluster/layout/address.h"
 #include "cluster/layout/loopback.h"
@@ -80,7 +81,7 @@ Descriptor place_node(ClusterDirectory& cluster, const NodeRequest& request) {
   return claim;
 }
 
-void run_node(const NodeRequest& request, const FailedStarts& failed_starts) {
+void run_node(const NodeRequest& request, const FailedStarts& failed_starts, StartWatch& watch) {
   // A host answers for its time from here, however long its disk takes.
   const Instant started = BootClock::now();
   std::optional<PauseWatch> pauses(std::in_place);
@@ -124,6 +125,12 @@ void run_node(const NodeRequest& request, const FailedStarts& failed_starts) {
   const std::unique_ptr<Role> role = start_role(context, request, start);
   const StatusService status(context, *role);
   failed_starts.move_word_to_disk();
+  Subscription starting = loop.every(kBeat, [&] {
+    watch.note_progress();
+    if (is_host(request) && !role->status().ready) return;
+    watch.end();
+    starting.reset();
+  });
   spdlog::info("started");
   loop.run();
   role->leave();

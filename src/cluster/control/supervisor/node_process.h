@@ -1,27 +1,16 @@
 #pragma once
 
 #include <csignal>
-#include <optional>
 #include <string>
 
 #include "cluster/control/supervisor/failed_starts.h"
-#include "cluster/tower/tower.h"
+#include "cluster/control/supervisor/start_watch.h"
 #include "core/base/files.h"
 
 namespace layercast::inline control {
 
 inline constexpr int kCutSignal = SIGUSR1;
 inline constexpr int kHealSignal = SIGUSR2;
-
-struct NodeRequest {
-  Path cluster;
-  std::string name;
-  Path data_directory;
-  TowerOptions tower;
-  // In place of those in the layout.
-  std::optional<std::string> address;
-  std::optional<std::uint32_t> port;
-};
 
 // Throws BadInput if the cluster has no node of that name.
 const Node& node_named(const ClusterDirectory& cluster, const std::string& name);
@@ -31,7 +20,7 @@ const Node& node_named(const ClusterDirectory& cluster, const std::string& name)
 Descriptor place_node(ClusterDirectory& cluster, const NodeRequest& request);
 
 // Makes this process the node, until SIGTERM or SIGINT. kCutSignal cuts its network, and
-// kHealSignal heals it.
-void run_node(const NodeRequest& request, const FailedStarts& failed_starts);
+// kHealSignal heals it. The watch ends once the node is ready.
+void run_node(const NodeRequest& request, const FailedStarts& failed_starts, StartWatch& watch);
 
 }  // namespace layercast::inline control

@@ -13,6 +13,7 @@
 #include "cluster/control/stop_request.h"
 #include "cluster/control/supervisor/fault_orders.h"
 #include "cluster/control/supervisor/host_ward.h"
+#include "cluster/control/supervisor/lone_network.h"
 #include "cluster/control/supervisor/supervised_node.h"
 #include "cluster/feed/protocol/message.h"
 #include "os/companion.h"
@@ -42,23 +43,16 @@ bool is_supervised() {
 }
 
 // A ward outside a supervisor.
-struct LoneWard {
-  explicit LoneWard(const NodeRequest& request)
-      : cluster(ClusterDirectory::open(request.cluster)),
-        network(loop, cluster.keys_of(request.name)),
-        follower(loop, network, cluster.layout(), nullptr),
-        ward(network, cluster.layout(), request.data_directory) {}
+struct LoneWard : LoneNetwork {
+  explicit LoneWard(const NodeRequest& request, Instant now = BootClock::now())
+      : LoneNetwork(request), made_at(now), ward(network, cluster.layout(), request.data_directory) {}
 
   void get_on_the_roll() {
     const Duration left = made_at + kTimeToShow - BootClock::now();
     if (left > Duration::zero()) loop.run_until([this] { return ward.is_on_the_roll(); }, left);
   }
 
-  Instant made_at = BootClock::now();
-  ClusterDirectory cluster;
-  Loop loop;
-  Network network;
-  RegistryFollower follower;
+  Instant made_at;
   HostWard ward;
 };
 
@@ -77,6 +71,7 @@ void accompany_host(const NodeRequest& request, const AwaitParting& await_partin
 }  // namespace
 
 ExitStatus supervise_node(NodeRequest request) {
+  StartWatch watch(request);
   ClusterDirectory cluster = ClusterDirectory::open(request.cluster);
   const Descriptor ports = place_node(cluster, request);
   const Node& self = node_named(cluster, request.name);
@@ -105,6 +100,7 @@ ExitStatus supervise_node(NodeRequest request) {
       spdlog::warn("the node {}, and starts again", ending.describe());
     }
   });
+  watch.end();
   // The node would die with this process, and a host would then pass for absent.
   const Restart restart;
   const OnFatalSignal crash([&] {
@@ -138,10 +134,6 @@ ExitStatus supervise_node(NodeRequest request) {
   }
   if (ward) finish_telling(loop, *ward);
   return status;
-}
-
-bool is_host(const NodeRequest& request) {
-  return request.name.starts_with(name_of(RoleKind::kHost));
 }
 
 Descriptor accompany_if_needed(const NodeRequest& request) {

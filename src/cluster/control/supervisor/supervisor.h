@@ -25,8 +25,6 @@ ExitStatus supervise_node(NodeRequest request);
 // after the result is closed. Call it before any thread is made.
 [[nodiscard]] Descriptor accompany_if_needed(const NodeRequest& request);
 
-bool is_host(const NodeRequest& request);
-
 // Puts a host whose supervisor could not start on the roll, or it would pass for a machine that was
 // taken away. It takes up to a second, and throws nothing.
 void show_failed_supervisor(const NodeRequest& request);
