@@ -38,9 +38,10 @@ ContactLog::ContactLog(Instant started) : started_(started) {
 
 void ContactLog::note_pause(Instant from, Instant to) {
   pauses_.add(between(from, to));
-  woke_at_ = std::max(woke_at_, to);
-  held_until_ = std::max(held_until_, to);
+  woke_at_ = held_until_ = to;
 }
+
+void ContactLog::note_brief_pause(Instant from, Instant to) { brief_pauses_.add(between(from, to)); }
 
 void ContactLog::note_stall(Instant from, Instant to) {
   stalls_.add(between(from, to));
@@ -158,7 +159,8 @@ Duration ContactLog::longest_holdup(Instant from, Instant to) const {
   const RangeSet holdups = holdups_.shared_with(between(from, to));
   Duration longest{};
   for (const Range holdup : holdups.ranges()) {
-    longest = std::max(longest, length_of(RangeSet(holdup).without(pauses_).without(stalls_)));
+    const RangeSet own = RangeSet(holdup).without(pauses_).without(brief_pauses_).without(stalls_);
+    longest = std::max(longest, length_of(own));
   }
   return longest;
 }
@@ -168,7 +170,7 @@ Duration ContactLog::own_delay(Instant from, Instant to) const {
   const Instant hindered_until =
       std::clamp(std::max(held_until_, waited_until_), from, std::max(from, to));
   return longest_holdup(from, hindered_until) +
-         std::max(to - std::max(unhindered_from(), from), Duration::zero());
+         length_of(between(std::min(std::max(unhindered_from(), from), to), to).without(brief_pauses_));
 }
 
 void ContactLog::note_wait(Instant now) {
@@ -389,7 +391,7 @@ void ContactLog::forget_before(Instant instant) {
   }
   pauses_.remove({0, number_of(needed_from)});
   for (RangeSet* times :
-       {&fed_, &busy_, &holdups_, &stalls_, &unreached_, &of_everybody_.cuts, &of_guides_.cuts}) {
+       {&fed_, &busy_, &holdups_, &brief_pauses_, &stalls_, &unreached_, &of_everybody_.cuts, &of_guides_.cuts}) {
     times->remove(past);
   }
 }

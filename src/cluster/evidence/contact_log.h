@@ -42,9 +42,10 @@ class ContactLog {
 
   Instant started() const { return started_; }
 
-  // Before the next note(). One that is told later counts only as time away, and against the host's
-  // own delay.
+  // Before the next note().
   void note_pause(Instant from, Instant to);
+  // It excuses no phone, and is only left out of the host's own delay.
+  void note_brief_pause(Instant from, Instant to);
   // Nothing says whether it was paused then, or waited for a CPU or a slow link.
   void note_stall(Instant from, Instant to);
   // Call it several times a second. `idle` is how long the host has sat waiting since the last
@@ -170,6 +171,7 @@ class ContactLog {
   // that by sitting idle for as long.
   Duration behind_{};
   RangeSet pauses_;
+  RangeSet brief_pauses_;
   RangeSet stalls_;
   // Long silences of the network, however busy the host was. It looked so often in the present one.
   RangeSet unreached_;

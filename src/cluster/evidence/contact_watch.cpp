@@ -8,12 +8,6 @@
 #include "cluster/feed/timing.h"
 
 namespace layercast::inline evidence {
-namespace {
-
-// A host may wait for days for its first run.
-constexpr std::size_t kMostSetAside = 64;
-
-}  // namespace
 
 ContactWatch::ContactWatch(Handlers handlers, Instant started)
     : handlers_(std::move(handlers)), log_(started) {}
@@ -29,9 +23,6 @@ void ContactWatch::watch_for(const Scenario& scenario) {
   shortest_pause_ = shortest_pause_in(scenario);
   gaps_ = GapWatch(shortest_pause_);
   pause_watch_.emplace(shortest_pause_);
-  for (const PauseWatch::Pause& pause : std::exchange(set_aside_, {})) {
-    if (pause.to - pause.from >= shortest_pause_) weigh_pause(pause);
-  }
   sleep_for(kLookPeriod);
 }
 
@@ -58,11 +49,12 @@ void ContactWatch::sleep_for(Duration time) {
 
 void ContactWatch::weigh_pause(PauseWatch::Pause pause) {
   if (gaps_.shortest_gap() < shortest_pause_ && pause.to - pause.from < shortest_pause_) {
-    if (set_aside_.size() == kMostSetAside) set_aside_.erase(set_aside_.begin());
-    return set_aside_.push_back(pause);
+    if (gaps_.counts_queueing()) log_.note_brief_pause(pause.from, pause.to);
+  } else if (gaps_.counts_queueing()) {
+    note_pause(pause.from, pause.to);
+  } else {
+    log_.note_stall(pause.from, pause.to);
   }
-  gaps_.counts_queueing() ? note_pause(pause.from, pause.to)
-                          : log_.note_stall(pause.from, pause.to);
 }
 
 void ContactWatch::note_pause(Instant from, Instant to) {

@@ -27,8 +27,8 @@ class ContactWatch {
   // Throws MachineFailure if there is no thread to be had, as does watch_for().
   explicit ContactWatch(Handlers handlers, Instant started = BootClock::now());
 
-  // From now on it notices the pauses that matter to this scenario. Before the first call it keeps
-  // aside those that matter only to some, and this one's are then noted.
+  // From now on it notices the pauses that matter to this scenario. Until the first call it notices
+  // all that it can, since the time to resume may be shorter than any that excuses a phone.
   void watch_for(const Scenario& scenario);
   // It notices nothing until then.
   void rest() { pause_watch_.reset(); }
@@ -54,7 +54,6 @@ class ContactWatch {
   Duration shortest_pause_ = shortest_pause_in(Scenario());
   GapWatch gaps_;  // Of the loop's own thread.
   std::optional<PauseWatch> pause_watch_{std::in_place};
-  std::vector<PauseWatch::Pause> set_aside_;
   std::vector<PauseWatch::Pause> pauses_;
   Instant fed_at_;
   Instant looked_at_ = BootClock::now();

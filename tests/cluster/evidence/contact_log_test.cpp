@@ -88,6 +88,16 @@ TEST_F(ContactLogTest, ABriefWaitForTheNetworkIsNotTheHostsOwnDelayAsFarAsItSatI
   EXPECT_EQ(excused(100ms, 90, 300ms), 0ms) << "it is merely far away";
 }
 
+TEST_F(ContactLogTest, ABriefPauseIsLeftOutOfTheHostsOwnDelayAndExcusesNothing) {
+  log = ContactLog(now);
+  log.note_brief_pause(now + 50ms, now + 270ms);
+  log.note(now += 300ms, {}, heard);
+  EXPECT_EQ(log.own_delay(log.started(), now), 80ms);
+  EXPECT_FALSE(log.may_have_paused(log.started(), now));
+  pause(1s);
+  EXPECT_EQ(log.own_delay(log.started(), now), 80ms) << "nor does it come back with the holdup";
+}
+
 TEST_F(ContactLogTest, APauseIsLeftOutOfTheHostsOwnDelayAndTheHoldupAroundItIsNot) {
   log = ContactLog(now);
   log.note_pause(now + 2s, now + 7s);
