@@ -159,6 +159,12 @@ bool Reporter::is_in_touch_since(Instant instant) const {
 
 void Reporter::mark_frozen(Range segments) { submit(lineage_.mark_frozen(segments)); }
 
+void Reporter::mark_sealed_ahead(Range segments) {
+  const Incarnation::Mark mark{.of = lineage_.progress()->incarnation.previous->id,
+                               .sealed_ahead = segments};
+  submit(Incarnation{.run = run_, .host = writer_, .mark = mark});
+}
+
 void Reporter::mark_slow_resume(std::uint32_t segments) {
   const Incarnation::Mark mark{.of = incarnation_, .slow_resume = segments};
   submit(Incarnation{.run = run_, .host = writer_, .mark = mark});

@@ -68,6 +68,8 @@ class Reporter {
   // This process seals no more batches. Its drafts stand in for those that it owes.
   void say_goodbye();
   void mark_frozen(Range segments);
+  // Of the predecessor, once it follows a failure: see Incarnation::Mark.
+  void mark_sealed_ahead(Range segments);
   void mark_last_roll(const Roll& roll);
   void mark_run_ended(RunId run, std::uint32_t before);
   void mark_slow_resume(std::uint32_t segments);

@@ -369,6 +369,7 @@ class Host final : public Role {
                   reporter_.save_draft(std::move(draft));
                 },
             .froze = [this](Range segments) { reporter_.mark_frozen(segments); },
+            .sealed_ahead = std::bind_front(&Reporter::mark_sealed_ahead, &reporter_),
             .readings = [this] { return feed_.readings(); },
             .confirmed = [this](ClockReading reading) { reporter_.mark_reading(run_id_, reading); },
             .unanswered = std::bind_front(&Reporter::mark_unanswered, &reporter_),

@@ -258,17 +258,27 @@ std::uint32_t HostRun::first_after_start(Instant now) const {
 }
 
 void HostRun::begin(Instant now) {
-  unsealed_ =
-      std::max(first_after_start(now), std::min(handlers_.predecessors_end(), scenario_.segments));
+  const std::uint32_t predecessors_end = std::min(handlers_.predecessors_end(), scenario_.segments);
+  unsealed_ = std::max(first_after_start(now), predecessors_end);
   gate_.begin_with(unsealed_, clock_->at_most(now));
   if (unsealed_ > 0) timeliness_.expect_predecessor(watch_.log().started());
   handlers_.began(unsealed_);
+  tell_what_was_sealed_ahead(predecessors_end);
   handlers_.owes_before(first_not_owed(scenario_, unsealed_, clock_->at_least(now)));
   first_ = in_turn_ = unsealed_;
   if (!is_over()) return;
   // It will seal no batch, and the run may have ended while it started.
   note_resumption(std::min(now, clock_->earliest_start + scenario_.start_of(scenario_.segments)));
   tell_of_slow_resumption();
+}
+
+// If this process only waited out the difference, its own clock may be the wrong one. Its start then
+// looks earlier than it was, which excuses nothing.
+void HostRun::tell_what_was_sealed_ahead(std::uint32_t predecessors_end) {
+  if (!behind_since_ || !handlers_.follows_a_failure()) return;
+  const Duration started = clock_->at_most(watch_.log().started());
+  const Range ahead{first_not_owed(scenario_, 0, started), predecessors_end};
+  if (ahead.begin < ahead.end) handlers_.sealed_ahead(ahead);
 }
 
 void HostRun::tell_of_pauses() {

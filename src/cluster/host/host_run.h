@@ -45,6 +45,8 @@ struct HostRunHandlers {
   std::function<void(Batch draft, Instant sent_from)> drafted = [](const Batch&, Instant) {};
   // These may have been sealed by a clock that had stood still with the whole machine.
   std::function<void(Range segments)> froze = [](Range) {};
+  // The failed predecessor sealed or owed these before their time, by a clock that had leapt.
+  std::function<void(Range segments)> sealed_ahead = [](Range) {};
   // The latest words of the keepers of the time.
   std::function<std::vector<ClockReading>()> readings = [] { return std::vector<ClockReading>(); };
   // This one bears on batches that were sealed without it.
@@ -102,6 +104,7 @@ class HostRun {
   void confirm_clock(Instant now);
   std::uint32_t first_after_start(Instant now) const;
   void begin(Instant now);
+  void tell_what_was_sealed_ahead(std::uint32_t predecessors_end);
   void tell_of_pauses();
   void note_resumption(Instant now);
   void tell_of_slow_resumption();

@@ -12,6 +12,11 @@ namespace {
 // after that deadline. If the other could hear it, it was asked for the time meanwhile.
 constexpr Duration kDeadlineToRecord = std::chrono::seconds(3);
 
+bool claims_a_pause(const Batch& batch) {
+  const auto is_paused = [](Outcome one) { return one.absent == Absence::kPaused; };
+  return batch.excuse == Excuse::kPause || std::ranges::all_of(batch.outcomes, is_paused);
+}
+
 }  // namespace
 
 std::vector<std::uint32_t> targets_by_seat(const RunSettings& settings, std::uint32_t host,
@@ -43,6 +48,7 @@ HostClocks::HostClocks(const RunSettings& settings, const Holdings& holdings,
     const Incarnation::Mark& mark = *record.mark;
     if (mark.end && mark.end->death == Death::kKilled) killed_.emplace(record.host, mark.end->id);
     if (!mark.frozen.empty()) frozen_[{record.host, mark.of}].add(mark.frozen);
+    if (!mark.sealed_ahead.empty()) sealed_ahead_[{record.host, mark.of}].add(mark.sealed_ahead);
     if (const auto& unanswered = mark.unanswered) {
       unanswered_[{record.host, mark.of, unanswered->segment}] |= unanswered->silent_collectors;
     }
@@ -53,6 +59,14 @@ HostClocks::HostClocks(const RunSettings& settings, const Holdings& holdings,
 }
 
 void HostClocks::note_freeze(Batch& batch) const {
+  const auto ahead = sealed_ahead_.find({batch.host, batch.incarnation});
+  if (ahead != sealed_ahead_.end() && ahead->second.contains(batch.segment) &&
+      claims_a_pause(batch)) {
+    std::ranges::fill(batch.outcomes, Outcome{0, Cause::kFailed});
+    batch.excuse = Excuse::kNone;
+    batch.decode_times = batch.latencies = {};
+    return;
+  }
   const auto frozen = frozen_.find({batch.host, batch.incarnation});
   if (frozen == frozen_.end() || !frozen->second.contains(batch.segment)) return;
   if (batch.format == kFormatOf05) return batch.mark_absent(Absence::kPaused);

@@ -38,7 +38,8 @@ class HostClocks {
   HostClocks(const RunSettings& settings, const Holdings& holdings,
              std::span<const Incarnation> records, std::span<const HostReading> readings = {});
 
-  // As Batch::mark_frozen(), if it may have been sealed by a clock that had stood still.
+  // As Batch::mark_frozen(), if it may have been sealed by a clock that had stood still. A pause
+  // that was only a leap of the clock, and took the place of a crash's gap, becomes that gap.
   void note_freeze(Batch& batch) const;
 
   bool is_confirmed(const Batch& batch) const;
@@ -62,6 +63,7 @@ class HostClocks {
   std::array<RangeSet, kTowerWriters> recorded_;  // The segments, by each tower.
   // By host and incarnation.
   std::map<std::pair<std::uint32_t, IncarnationId>, RangeSet> frozen_;
+  std::map<std::pair<std::uint32_t, IncarnationId>, RangeSet> sealed_ahead_;
   std::set<std::pair<std::uint32_t, IncarnationId>> killed_;
   // By host, incarnation and segment: see Incarnation::Mark::Unanswered.
   std::map<std::tuple<std::uint32_t, IncarnationId, std::uint32_t>, CollectorSet> unanswered_;

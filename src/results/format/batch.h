@@ -146,6 +146,9 @@ struct Incarnation {
     // As Batch::short_of_memory, at a time when it had sealed or owed every earlier segment.
     std::optional<std::uint32_t> short_of_memory_before;
     std::optional<HeldStart> held_start;
+    // A successor's: the incarnation crashed before these were due to be sealed. If it has batches
+    // of them, its clock had leapt ahead.
+    Range sealed_ahead;
 
     bool operator==(const Mark&) const = default;
   };

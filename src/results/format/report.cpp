@@ -259,6 +259,8 @@ Incarnation unseal_incarnation(const Report& report) {
       const auto& fault = mark.fault();
       incarnation.mark->fault = {unpack_time(fault.at_ns()), fault.index(), fault.has_lasted()};
     }
+    require(mark.sealed_ahead_begin() <= mark.sealed_ahead_end());
+    incarnation.mark->sealed_ahead = {mark.sealed_ahead_begin(), mark.sealed_ahead_end()};
     if (mark.has_held_start()) {
       const auto& start = mark.held_start();
       require(start.from_ns() <= start.to_ns());
@@ -386,6 +388,8 @@ Report seal(const Incarnation& incarnation) {
       stored.set_index(fault->index);
       stored.set_has_lasted(fault->has_lasted);
     }
+    sealed.mutable_mark()->set_sealed_ahead_begin(mark->sealed_ahead.begin);
+    sealed.mutable_mark()->set_sealed_ahead_end(mark->sealed_ahead.end);
     if (const auto& start = mark->held_start) {
       auto& stored = *sealed.mutable_mark()->mutable_held_start();
       stored.set_host(start->host);

@@ -51,6 +51,18 @@ TEST_F(HostClocksTest, AReadingMustShowThatTheDecodeWasNotLateAtAll) {
   EXPECT_THAT(judged(), ElementsAre(kDecoded, kMissed));
 }
 
+TEST_F(HostClocksTest, APauseThatWasSealedAheadOfACrashIsItsGapAndADecodeStands) {
+  constexpr Outcome kPaused{0, Cause::kMissed, Absence::kPaused};
+  constexpr Outcome kFailed{0, Cause::kFailed};
+  batch.unconfirmed.reset();
+  records.push_back({.mark = Incarnation::Mark{.of = 7, .sealed_ahead = {0, 2}}});
+  EXPECT_THAT(judged(), ElementsAre(kDecoded, kMissed));
+  batch.outcomes = {kPaused, kPaused};
+  EXPECT_THAT(judged(), ElementsAre(kFailed, kFailed));
+  batch.segment = 2;
+  EXPECT_THAT(judged(), ElementsAre(kPaused, kPaused));
+}
+
 // Later formats have precedence.h.
 TEST_F(HostClocksTest, AnUnconfirmedDecodeSaysNothingAgainstItsHostsConfirmedBatch) {
   batch.format = kFormatOf07;
