@@ -12,6 +12,8 @@ struct FaultRecord {
   std::uint32_t index = 0;        // Among the scenario's faults.
   // It has held for all its time, or to the end of the last block.
   bool has_lasted = false;
+  // It has held for all its time, or to the last deadline. Nobody can lift it before its time now.
+  bool is_final = false;
 
   auto operator<=>(const FaultRecord&) const = default;
 };

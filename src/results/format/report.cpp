@@ -257,7 +257,7 @@ Incarnation unseal_incarnation(const Report& report) {
     }
     if (mark.has_fault()) {
       const auto& fault = mark.fault();
-      incarnation.mark->fault = {unpack_time(fault.at_ns()), fault.index(), fault.has_lasted()};
+      incarnation.mark->fault = {unpack_time(fault.at_ns()), fault.index(), fault.has_lasted(), fault.is_final()};
     }
     require(mark.sealed_ahead_begin() <= mark.sealed_ahead_end());
     incarnation.mark->sealed_ahead = {mark.sealed_ahead_begin(), mark.sealed_ahead_end()};
@@ -387,6 +387,7 @@ Report seal(const Incarnation& incarnation) {
       stored.set_at_ns(fault->at.count());
       stored.set_index(fault->index);
       stored.set_has_lasted(fault->has_lasted);
+      stored.set_is_final(fault->is_final);
     }
     sealed.mutable_mark()->set_sealed_ahead_begin(mark->sealed_ahead.begin);
     sealed.mutable_mark()->set_sealed_ahead_end(mark->sealed_ahead.end);

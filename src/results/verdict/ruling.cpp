@@ -227,8 +227,8 @@ Sentences lifted_faults(const RunSettings& /*settings*/, const Verdict& verdict)
   }
   if (verdict.faults_perhaps_lifted_at.empty()) return {};
   return {fmt::format(
-      "The collectors have lost reports, so nothing here shows that the faults of {} were not "
-      "lifted before their time. The directory of `run` may show it.",
+      "Nothing here shows that the faults of {} were not lifted before their time: that word is "
+      "lost, or has yet to come. The directory of `run` may show it.",
       fmt::join(verdict.faults_perhaps_lifted_at, ", "))};
 }
 

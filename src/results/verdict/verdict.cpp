@@ -167,23 +167,28 @@ static RangeSet segments_cut_short(const RunSettings& settings, const ReadAhead&
   return RangeSet({first, scenario.segments});
 }
 
-// Where the collectors have lost reports, only a record that a fault has lasted shows that nobody
-// lifted it. That record is made by the last block, and says nothing of the time after it.
+// Only a final record shows that nobody lifted a fault. One that it has lasted is made by the last
+// block, and collectors can lose what follows that without any node noticing. So it will do only
+// beside the operator's log, or in an earlier release's run.
 static std::set<std::string> faults_perhaps_lifted(const Scenario& scenario, const Verdict& verdict,
-                                                   const RangeSet& forgotten) {
+                                                   const SupervisorsWord& supervisors) {
   std::set<std::string> nodes;
-  if (forgotten.empty()) return nodes;
+  const RangeSet& forgotten = supervisors.may_be_lost;
+  const bool needs_final = supervisors.has_final_records && !verdict.knows_restarts;
   const std::uint32_t last = scenario.segments - 1;
   for (std::uint32_t index = 0; index < scenario.faults.size(); ++index) {
     const Fault& fault = scenario.faults[index];
     if (fault.for_s <= 0 || fault.at_s >= to_seconds(scenario.deadline_of(last))) continue;
+    if (supervisors.is_final(index)) continue;
     const auto record = verdict.log.faults.find(index);
+    const bool has_lasted = record != verdict.log.faults.end() && record->second.has_lasted;
     const bool outlasts_blocks =
         fault.at_s + fault.for_s > to_seconds(scenario.times().block_end(last));
-    const bool is_cleared =
-        record == verdict.log.faults.end()
-            ? verdict.knows_restarts  // The operator's log shows that it never struck.
-            : record->second.has_lasted && !(outlasts_blocks && forgotten.contains(last));
+    // The operator's log can show that it never struck.
+    const bool never_struck = record == verdict.log.faults.end() && verdict.knows_restarts;
+    const bool is_cleared = has_lasted
+                                ? !outlasts_blocks || !(needs_final || forgotten.contains(last))
+                                : forgotten.empty() || never_struck;
     if (!is_cleared) nodes.insert(fault.node);
   }
   return nodes;
@@ -260,7 +265,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   verdict.faults_lifted_at = supervisors.lifted_at;
   if (extent == Extent::kWholeRun) {
     verdict.faults_perhaps_lifted_at =
-        faults_perhaps_lifted(settings.scenario, verdict, supervisors.may_be_lost);
+        faults_perhaps_lifted(settings.scenario, verdict, supervisors);
   }
   verdict.lacks_plans &= extent == Extent::kWholeRun;
   rule(settings, verdict);

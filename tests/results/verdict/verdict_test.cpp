@@ -116,7 +116,7 @@ TEST_F(VerdictTest, ALiftedFaultUndoesKeptButNotBroken) {
 }
 
 TEST_F(VerdictTest, WhereTheCollectorsHaveLostReportsAFaultMustBeKnownToHaveLasted) {
-  const auto ruling = [&](std::uint32_t whose, Range lost, double for_s, bool has_lasted) {
+  const auto ruling = [&](std::uint32_t whose, Range lost, double for_s, bool has_lasted, bool is_final = false) {
     RunSettings settings = two_hosts(8, 5);
     settings.scenario.faults.push_back({FaultKind::kPause, "store-1", 1, for_s});
     begin(settings);
@@ -125,7 +125,7 @@ TEST_F(VerdictTest, WhereTheCollectorsHaveLostReportsAFaultMustBeKnownToHaveLast
     run->store({seal(
         Incarnation{.run = id, .host = kFirstTowerWriter, .id = 6, .unsaved = {{whose, lost}}})});
     if (has_lasted) {
-      const Incarnation::Mark lasted{.fault = FaultRecord{from_seconds(1), 0, true}};
+      const Incarnation::Mark lasted{.fault = FaultRecord{from_seconds(1), 0, true, is_final}};
       run->store(
           {seal(Incarnation{.run = id, .host = kSupervisorWriter, .id = 7, .mark = lasted})});
     }
@@ -135,7 +135,8 @@ TEST_F(VerdictTest, WhereTheCollectorsHaveLostReportsAFaultMustBeKnownToHaveLast
   EXPECT_EQ(ruling(kSupervisorWriter, {0, 5}, 1, true), Ruling::kKept);
   EXPECT_EQ(ruling(kSupervisorWriter, {0, 5}, 0, false), Ruling::kKept) << "nothing to lift";
   EXPECT_EQ(ruling(kSupervisorWriter, {0, 5}, 60, true), Ruling::kIncomplete);
-  EXPECT_EQ(ruling(kSupervisorWriter, {0, 3}, 60, true), Ruling::kKept);
+  EXPECT_EQ(ruling(kSupervisorWriter, {0, 5}, 60, true, true), Ruling::kKept);
+  EXPECT_EQ(ruling(kSupervisorWriter, {}, 60, true), Ruling::kIncomplete) << "nobody notices a loss";
   EXPECT_EQ(ruling(kEveryHost, {0, 5}, 1, false), Ruling::kKept) << "as it was when it was stored";
 }
 

@@ -84,9 +84,11 @@ void FaultOrders::obey(const std::weak_ptr<Link>& sender, std::string_view messa
   last_deadline_ = now + bounded(order.seconds_on_air()) - on_its_way;
   node_.strike(static_cast<FaultKind>(order.kind()), bounded(order.seconds()));
   if (!follower_) follower_.emplace(loop_, network_, layout_, nullptr);
-  recorder_.struck(order.run(), {time, order.index()},
-                   std::clamp(bounded(order.seconds_of_blocks()) - on_its_way, Duration::zero(),
-                              bounded(order.seconds())));
+  const auto until = [&](double seconds) {
+    return std::clamp(bounded(seconds) - on_its_way, Duration::zero(), bounded(order.seconds()));
+  };
+  recorder_.struck(order.run(), {time, order.index()}, until(order.seconds_of_blocks()),
+                   until(order.seconds_on_air()));
 }
 
 void FaultOrders::review() {

@@ -1,5 +1,6 @@
 #include "cluster/control/supervisor/fault_recorder.h"
 
+#include <set>
 #include <utility>
 
 #include "cluster/collector/messages.h"
@@ -22,15 +23,19 @@ Report supervisors_report(RunId run, Incarnation::Mark mark) {
 FaultRecorder::FaultRecorder(Loop& loop, Network& network, const Layout& layout, Recorded recorded)
     : loop_(loop), network_(network), layout_(layout), recorded_(std::move(recorded)) {}
 
-void FaultRecorder::struck(RunId run, FaultRecord fault, Duration length) {
+void FaultRecorder::struck(RunId run, FaultRecord fault, Duration until_lasted, Duration until_final) {
   if (std::exchange(run_, run) != run) {
     records_.clear();
     ends_.clear();
   }
-  fault.has_lasted = length <= Duration::zero();
-  record(fault);
-  if (std::exchange(fault.has_lasted, true)) return;
-  ends_.push_back(loop_.after(length, [this, fault] { record(fault); }));
+  const auto as_after = [&](Duration time) {
+    return FaultRecord{fault.at, fault.index, time >= until_lasted, time >= until_final};
+  };
+  record(as_after(Duration::zero()));
+  for (const Duration time : std::set{until_lasted, until_final}) {
+    if (time <= Duration::zero()) continue;
+    ends_.push_back(loop_.after(time, [this, then = as_after(time)] { record(then); }));
+  }
 }
 
 void FaultRecorder::record(const FaultRecord& fault) {

@@ -19,8 +19,8 @@ class FaultRecorder {
   // Keeps references to the first three.
   FaultRecorder(Loop& loop, Network& network, const Layout& layout, Recorded recorded);
 
-  // It has lasted after `length`, unless lifted() is called before.
-  void struck(RunId run, FaultRecord fault, Duration length);
+  // It has lasted, and is final, after these times, unless lifted() is called before.
+  void struck(RunId run, FaultRecord fault, Duration until_lasted, Duration until_final);
   void lifted() { ends_.clear(); }
 
   // The last run that struck, and its records.
