@@ -33,6 +33,9 @@ inline constexpr Duration kTimeQuestionGap = std::chrono::seconds(1);
 // A vote on the time lasts until the peer's next answer is well overdue.
 inline constexpr Duration kVoteLife = 5 * kTimeQuestionGap / 2;
 
+// An operator that falls further behind than this has stood still, and is put right.
+inline constexpr Duration kLeastFreeze = std::chrono::milliseconds(5);
+
 // How long a node waits for a peer with a vote on the time, before it takes that from its own disk,
 // and from its children.
 inline constexpr Duration kWaitBeforeDisk = kSilence;

@@ -212,6 +212,11 @@ bool ClockEstimate::prevails(const Vote& vote, bool is_late, Instant now) const 
     return theirs.votes > ours && theirs.peers > 1 &&
            now - vote.overruled_since.value_or(now) >= kInsistence;
   }
+  // The operator learns of a brief freeze from the towers, unless they have followed it by then.
+  if (vote.is_constant && vote.rank == TimeRank::kOperator &&
+      gap(vote.clock, *clock_, now) > kLeastFreeze) {
+    return now - vote.overruled_since.value_or(now) >= kSilence;
+  }
   // A peer within the slip counts on both sides, so it wins unless another is against it.
   const bool slipped = distance(vote.clock, *clock_, now) <= kMostSlip;
   // A freeze only ever puts clocks behind, so two peers that are ahead win a tie.

@@ -16,7 +16,7 @@ bool OperatorsLag::hear(std::size_t tower, const TimeAnswer& answer, Duration as
     word = {told, came};
     const Bounds both{std::max(told.at_least, lag_.at_least), std::min(told.at_most, lag_.at_most)};
     if (both.at_least <= both.at_most) lag_ = both;
-    return false;
+    return follow_a_brief_freeze(came);
   }
   word = {told, came, word.ahead_since.value_or(came)};
   for (const auto& [number, other] : towers_) {
@@ -28,6 +28,19 @@ bool OperatorsLag::hear(std::size_t tower, const TimeAnswer& answer, Duration as
   }
   lag_ = told;
   for (auto& [number, other] : towers_) other.ahead_since.reset();
+  return true;
+}
+
+// A lone tower's lead of under a slip may as well be its own clock's.
+bool OperatorsLag::follow_a_brief_freeze(Duration now) {
+  const auto is_ahead = [&](const Word& word) {
+    return now - word.came < kSilence && word.lag.at_least > lag_.at_most + kLeastFreeze;
+  };
+  if (towers_.size() < 2) return false;
+  const Word& one = towers_.begin()->second;
+  const Word& other = towers_.rbegin()->second;
+  if (!is_ahead(one) || !is_ahead(other)) return false;
+  lag_ = std::ranges::min(one.lag, other.lag, {}, &Bounds::at_least);
   return true;
 }
 

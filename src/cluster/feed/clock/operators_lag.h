@@ -30,6 +30,8 @@ class OperatorsLag {
     std::optional<Duration> ahead_since;
   };
 
+  bool follow_a_brief_freeze(Duration now);
+
   std::map<std::size_t, Word> towers_;
   Bounds lag_;
 };

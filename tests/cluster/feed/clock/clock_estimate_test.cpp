@@ -127,6 +127,20 @@ TEST_F(Vote, APeerCannotDragTheClockAwayInSmallSteps) {
   EXPECT_EQ(after(1, {}), 0ms);
 }
 
+TEST_F(Vote, ATowerFollowsAnOperatorThatSlipsOnlyOnceThatHasHadTimeToAsk) {
+  const TimeSource the_operator{"operator", TimeRank::kOperator, /*is_constant=*/true};
+  const auto hear = [&](Duration later, Duration lag) {
+    now += later;
+    estimate.learn(exact_answer(Instant(now), now - lag), Instant(now), the_operator);
+    return error();
+  };
+  hear(1s, 0ms);
+  EXPECT_EQ(hear(1s, 45ms), 0ms);
+  EXPECT_EQ(hear(1ms, 45ms), 0ms);
+  EXPECT_EQ(hear(1s, 45ms), -45ms);
+  EXPECT_EQ(hear(1s, 48ms), -48ms);
+}
+
 // V170
 TEST_F(Vote, AQuestionThatWaitsOutAPeersFreezeDoesNotPutTheClockBack) {
   const TimeSource keeper{"operator"};

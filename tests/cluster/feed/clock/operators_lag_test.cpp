@@ -27,6 +27,15 @@ TEST_F(OperatorsLagTest, FollowsNoTowerThatTheOtherContradicts) {
   EXPECT_EQ(lag.at_most(), 1001ms);
 }
 
+TEST_F(OperatorsLagTest, FollowsABriefFreezeOnlyIfBothTowersShowIt) {
+  EXPECT_FALSE(hear(0, 0s, 45ms));
+  EXPECT_FALSE(hear(1, 1s, 45ms)) << "the other's word is old";
+  EXPECT_FALSE(hear(0, 1s, 4ms));
+  EXPECT_TRUE(hear(0, 1s, 40ms));
+  EXPECT_EQ(lag.at_least(), 39ms);
+  EXPECT_FALSE(hear(1, 1s, 45ms));
+}
+
 TEST_F(OperatorsLagTest, FollowsTheOnlyTowerThatAnswersAndNarrowsItsBounds) {
   hear(1, 0s, 0s);
   EXPECT_FALSE(hear(0, 10s, 4s));
