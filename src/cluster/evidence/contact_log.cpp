@@ -41,7 +41,9 @@ void ContactLog::note_pause(Instant from, Instant to) {
   woke_at_ = held_until_ = to;
 }
 
-void ContactLog::note_brief_pause(Instant from, Instant to) { brief_pauses_.add(between(from, to)); }
+void ContactLog::note_brief_pause(Instant from, Instant to) {
+  brief_pauses_.add(between(from, to));
+}
 
 void ContactLog::note_stall(Instant from, Instant to) {
   stalls_.add(between(from, to));
@@ -170,7 +172,8 @@ Duration ContactLog::own_delay(Instant from, Instant to) const {
   const Instant hindered_until =
       std::clamp(std::max(held_until_, waited_until_), from, std::max(from, to));
   return longest_holdup(from, hindered_until) +
-         length_of(between(std::min(std::max(unhindered_from(), from), to), to).without(brief_pauses_));
+         length_of(
+             between(std::min(std::max(unhindered_from(), from), to), to).without(brief_pauses_));
 }
 
 void ContactLog::note_wait(Instant now) {
@@ -390,8 +393,8 @@ void ContactLog::forget_before(Instant instant) {
     back_end.mending.remove(past);
   }
   pauses_.remove({0, number_of(needed_from)});
-  for (RangeSet* times :
-       {&fed_, &busy_, &holdups_, &brief_pauses_, &stalls_, &unreached_, &of_everybody_.cuts, &of_guides_.cuts}) {
+  for (RangeSet* times : {&fed_, &busy_, &holdups_, &brief_pauses_, &stalls_, &unreached_,
+                          &of_everybody_.cuts, &of_guides_.cuts}) {
     times->remove(past);
   }
 }

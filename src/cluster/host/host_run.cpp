@@ -272,8 +272,8 @@ void HostRun::begin(Instant now) {
   tell_of_slow_resumption();
 }
 
-// If this process only waited out the difference, its own clock may be the wrong one. Its start then
-// looks earlier than it was, which excuses nothing.
+// If this process only waited out the difference, its own clock may be the wrong one. Its start
+// then looks earlier than it was, which excuses nothing.
 void HostRun::tell_what_was_sealed_ahead(std::uint32_t predecessors_end) {
   if (!behind_since_ || !handlers_.follows_a_failure()) return;
   const Duration started = clock_->at_most(watch_.log().started());
@@ -296,7 +296,8 @@ void HostRun::note_resumption(Instant now) {
   const Duration delay =
       watch_.log().own_delay(clock_->latest_start, now) + std::max(failing, Duration::zero());
   if (delay > Duration::zero()) {
-    const std::uint32_t segments = segments_to_resume_after(delay, scenario_.times().frame_length());
+    const std::uint32_t segments =
+        segments_to_resume_after(delay, scenario_.times().frame_length());
     segments_to_resume_ = std::max(segments_to_resume_, segments);
   }
   if (receivers_started_at_) down_until_ = clock_->at_least(*receivers_started_at_);

@@ -194,7 +194,7 @@ class Tower : public Role {
   TimeLinks time_links_;
   PlanSupply plans_;
   Transmitter transmitter_;
-  std::optional<SendLog> send_log_;  // Once the time is known.
+  std::optional<SendLog> send_log_;    // Once the time is known.
   std::optional<StartLog> start_log_;  // The same.
   Reporter reporter_;
   CatalogueLinks settings_;

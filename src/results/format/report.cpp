@@ -257,7 +257,8 @@ Incarnation unseal_incarnation(const Report& report) {
     }
     if (mark.has_fault()) {
       const auto& fault = mark.fault();
-      incarnation.mark->fault = {unpack_time(fault.at_ns()), fault.index(), fault.has_lasted(), fault.is_final()};
+      incarnation.mark->fault = {unpack_time(fault.at_ns()), fault.index(), fault.has_lasted(),
+                                 fault.is_final()};
     }
     require(mark.sealed_ahead_begin() <= mark.sealed_ahead_end());
     incarnation.mark->sealed_ahead = {mark.sealed_ahead_begin(), mark.sealed_ahead_end()};

@@ -22,6 +22,17 @@ size_t fwrite(const void* text, size_t size, size_t count, FILE* file) {{
 }}
 """
 
+HANGING_READ = f"""
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int open(const char* path, int flags, int mode) {{
+  while (strstr(path, "/failed-starts") && access("{TMP}/slow", F_OK) == 0) usleep(10000);
+  return syscall(SYS_openat, /* AT_FDCWD */ -100, path, flags, mode);
+}}
+int __open_2(const char* path, int flags) {{ return open(path, flags, 0); }}
+"""
+
 
 @fault_case("V371", cores=1)
 def test_a_start_that_outlasts_the_run_is_not_kept():
@@ -203,3 +214,27 @@ def test_a_slow_start_after_a_stopped_run_still_closes_the_one_before():
     cluster.run("last", "--segments=2").result()
     later = cluster.fetch("match", "--wait=3").json
     conclude(later["verdict"] == "kept", f"{later['verdict']}: {later['reasons']}")
+
+
+@fault_case("Z400", cores=1)
+def test_nor_does_a_start_that_hangs_before_its_first_log_line_pass_for_down():
+    """Host 2 starts again at 1.5 s, and its first read of its directory hangs until 5 s.
+
+    With --control, it is paused for all but the first 0.5 s of that.
+    """
+    hanging = preloading(HANGING_READ)
+    cluster = small_cluster(2, FOUR_PHONES).start().serving()
+    run = cluster.run("match", "--segments=7").on_air()
+    run.at(1.5)
+    cluster.kill("host-2")
+    slow = write("slow", "")
+    cluster.start("host-2", prefix=hanging)
+    run.at(2)
+    if CONTROL:
+        cluster.signal(signal.SIGSTOP, "host-2")
+    run.at(5)
+    slow.unlink()
+    cluster.signal(signal.SIGCONT, "host-2")
+    verdict = run.result()
+    resume = verdict["slowest_resume"]
+    conclude((resume > 2) != CONTROL, f"{verdict['verdict']}; slowest_resume {resume}")

@@ -161,3 +161,24 @@ def test_acknowledged_outcomes_outlast_a_stale_tower_that_runs_out_of_plans():
         not changed,
         f"{run.verdict}; {len(changed)} of {len(before)} exported decodes changed: {changed[::20]}",
     )
+
+
+@fault_case("Z401")
+def test_a_leap_of_the_boot_clock_does_not_hide_a_crash():
+    """Host 1's boot clock leaps 3 s ahead with no pause, and the host crashes 0.3 s later.
+
+    With --control, its clock does not leap.
+    """
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    clock = OwnClock()
+    cluster = small_cluster(2, FORTY_PHONES, prefix=lambda n: clock.prefix * (n == "host-1"))
+    run = cluster.start().serving().run("match", "--segments=7", "--wait=10").on_air()
+    run.at(2.5)
+    clock.put_forward(0 if CONTROL else 3)
+    time.sleep(0.3)
+    send(children(cluster.nodes["host-1"].pid), signal.SIGABRT)
+    verdict = run.result()
+    conclude(
+        verdict["causes"].get("failed") and not verdict["absences"].get("paused"),
+        f"{verdict['verdict']}; absent {verdict['absences']}; present {verdict['causes']}",
+    )

@@ -116,7 +116,8 @@ TEST_F(VerdictTest, ALiftedFaultUndoesKeptButNotBroken) {
 }
 
 TEST_F(VerdictTest, WhereTheCollectorsHaveLostReportsAFaultMustBeKnownToHaveLasted) {
-  const auto ruling = [&](std::uint32_t whose, Range lost, double for_s, bool has_lasted, bool is_final = false) {
+  const auto ruling = [&](std::uint32_t whose, Range lost, double for_s, bool has_lasted,
+                          bool is_final = false) {
     RunSettings settings = two_hosts(8, 5);
     settings.scenario.faults.push_back({FaultKind::kPause, "store-1", 1, for_s});
     begin(settings);
@@ -136,7 +137,8 @@ TEST_F(VerdictTest, WhereTheCollectorsHaveLostReportsAFaultMustBeKnownToHaveLast
   EXPECT_EQ(ruling(kSupervisorWriter, {0, 5}, 0, false), Ruling::kKept) << "nothing to lift";
   EXPECT_EQ(ruling(kSupervisorWriter, {0, 5}, 60, true), Ruling::kIncomplete);
   EXPECT_EQ(ruling(kSupervisorWriter, {0, 5}, 60, true, true), Ruling::kKept);
-  EXPECT_EQ(ruling(kSupervisorWriter, {}, 60, true), Ruling::kIncomplete) << "nobody notices a loss";
+  EXPECT_EQ(ruling(kSupervisorWriter, {}, 60, true), Ruling::kIncomplete)
+      << "nobody notices a loss";
   EXPECT_EQ(ruling(kEveryHost, {0, 5}, 1, false), Ruling::kKept) << "as it was when it was stored";
 }
 

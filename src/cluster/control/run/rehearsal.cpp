@@ -504,7 +504,8 @@ Instant rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
       if (!order) return true;
       nodes.strike(faults[order->index]);
       recorder.struck(run.settings().id, {now, order->index},
-                      std::min(order->length, order->to_last_block), std::min(order->length, order->to_last_deadline));
+                      std::min(order->length, order->to_last_block),
+                      std::min(order->length, order->to_last_deadline));
       return true;
     };
     // Within one machine, towers can send the whole of the feed's lead at once.

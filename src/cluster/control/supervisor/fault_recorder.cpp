@@ -23,7 +23,8 @@ Report supervisors_report(RunId run, Incarnation::Mark mark) {
 FaultRecorder::FaultRecorder(Loop& loop, Network& network, const Layout& layout, Recorded recorded)
     : loop_(loop), network_(network), layout_(layout), recorded_(std::move(recorded)) {}
 
-void FaultRecorder::struck(RunId run, FaultRecord fault, Duration until_lasted, Duration until_final) {
+void FaultRecorder::struck(RunId run, FaultRecord fault, Duration until_lasted,
+                           Duration until_final) {
   if (std::exchange(run_, run) != run) {
     records_.clear();
     ends_.clear();

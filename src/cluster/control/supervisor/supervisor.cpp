@@ -45,7 +45,9 @@ bool is_supervised() {
 // A ward outside a supervisor.
 struct LoneWard : LoneNetwork {
   explicit LoneWard(const NodeRequest& request, Instant now = BootClock::now())
-      : LoneNetwork(request), made_at(now), ward(network, cluster.layout(), request.data_directory) {}
+      : LoneNetwork(request),
+        made_at(now),
+        ward(network, cluster.layout(), request.data_directory) {}
 
   void get_on_the_roll() {
     const Duration left = made_at + kTimeToShow - BootClock::now();
