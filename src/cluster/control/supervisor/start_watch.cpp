@@ -15,7 +15,7 @@
 namespace layercast::inline control {
 namespace {
 
-constexpr Duration kNap = kBriefestPause / 2;
+constexpr Duration kNap = kBriefestPause;
 // A start that is merely slow is spared the handshakes.
 constexpr Duration kLongHold = kSilence;
 
