@@ -1,6 +1,6 @@
 # V252: A reboot hides failed starts that could not write their directory
 
-Status: open
+Status: fixed
 Found by: a model's reading of the manual.
 
 ## How it showed
@@ -13,12 +13,16 @@ Word of them is only in memory.
 
 ## Fix
 
-None. Without a supervisor, every disk then holds the same as after a plain loss of power. V203 says why word to other nodes was not built.
+A start that fails, and cannot leave word on its disk, tells the towers, as a [stuck one](V412-kill-hides-a-slow-start.md) does. The verdict counts from the first such failure to the last, within one gap.
 
 ## Cost
 
-None.
+Such a start ends later by a handshake, or by 0.4 s if no tower knows the time.
 
 ## Test
 
-Case V252, which is expected to fail.
+Case V252, and `SlowResumes.OnlyTheWaitBetweenTwoFailuresInOneGapIsTheHostsOwn`.
+
+## What remains
+
+By reading: a start that ends by a fatal signal cannot dial, so it still leaves word only in memory if its directory is read-only too.

@@ -31,5 +31,4 @@ Case V410. `ContactLogTest.APauseIsLeftOutOfTheHostsOwnDelayAndTheHoldupAroundIt
 
 ## What remains
 
-By reading, the count can still be too low in three ways. Of several holdups before a pause or a wait, only the longest counts. One that begins in a long wait is part of that wait.
-And two pauses within one holdup count as one pause, together with the time between them.
+By reading, the count can still be too low in two ways. Of several holdups before a pause or a wait, only the longest counts. One that begins in a long wait is part of that wait.

@@ -1,6 +1,6 @@
 # V412: A kill hides the slow start that it ends
 
-Status: open
+Status: fixed
 Found by: a model's test of 11b067f0.
 
 ## How it showed
@@ -14,22 +14,21 @@ A process leaves its first trace only once its loop runs. `FailedStarts` drops t
 
 ## Fix
 
-None. The supervisor cannot count that time, since it cannot tell a start that is stuck from one that is paused or cut off.
+A second thread watches the start, and tells the towers for how long it has been held, less its pauses. They date that, and mark it in their own reports.
+So the word is safe before any kill, and needs neither the host's disk nor a successor. See [the decision](../decisions/witnessed-starts.md).
 
-In [an attempt](../patches/word-of-a-stuck-start.patch), a thread leaves the word of a failed start while the loop has yet to run. Each of these was tried once:
+[An earlier attempt](../patches/word-of-a-stuck-start.patch) had that thread leave the word of a failed start on disk. Each of these was tried once:
 
 | Fault | Result |
 |---|---|
 | The case | `broken`, with 6 segments, which is right. |
 | Only the stuck child is killed | Still `kept`, since a living supervisor hands on its own word. |
-| Stuck for 1.4 s, killed, and down for 1.5 s | `broken`, with 4 segments, where it was `kept`. The time down counts as a wait between tries. |
-
-The word would need to say that a kill ended it. And a hanging disk, a likely cause of such a start, would hold up the word too.
+| Stuck for 1.4 s, killed, and down for 1.5 s | `broken`, with 4 segments, where it was `kept`. The time down counted as a wait between tries. |
 
 ## Cost
 
-None.
+One more thread while a host starts, and three handshakes once it has been held for 0.4 s.
 
 ## Test
 
-Case V412, which is expected to fail.
+Case V412, which now reads `broken` with 6 segments. `SlowResumes` and `StartLog`.

@@ -1,6 +1,6 @@
 # V450: With short segments, a slow start of under 2 s can pass for `down` as the run ends
 
-Status: open
+Status: fixed
 Found by: a model's test of the fix of [V410](V410-pause-erases-a-slow-start.md).
 
 ## How it showed
@@ -15,13 +15,19 @@ That is two segments only if these last 1 s, and its disk does not say how long 
 
 ## Fix
 
-None was built. A shorter limit for all runs would make a run `incomplete` whenever a host starts on a busy machine, and nobody has the run's time any more.
-The fix is to keep the length of a segment with the host's progress, which changes that format.
+That of [V412](V412-kill-hides-a-slow-start.md). The towers know how long a segment is, and have the word while the start is still stuck, so it no longer matters who closes the gap.
+
+We had meant to keep the segment's length in `progress`, and to close a run only within two segments. That was not built. It would have left the run `incomplete` where it is `broken`,
+and spread [V471](V471-slow-start-after-a-stop.md) to every start that takes two short segments.
 
 ## Cost
 
-None.
+None beyond V412's.
 
 ## Test
 
-Case V450, which is expected to fail.
+Case V450, which now reads `broken` with 6 segments.
+
+## What remains
+
+The towers hear of a hold only after 0.4 s. With segments of under 0.2 s, a shorter one can be too slow, and still pass for `down` if it outlasts the run.

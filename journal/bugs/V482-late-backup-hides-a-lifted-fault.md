@@ -1,6 +1,6 @@
 # V482: A backup from after the last block hides a lifted fault
 
-Status: open
+Status: fixed
 Found by: a model's test of 0d963bf2. 1033be44 has it too. It is what the fix of V420 leaves.
 
 ## How it showed
@@ -15,13 +15,21 @@ where the towers' records are whole. A host makes the same mark when it meets on
 
 ## Fix
 
-None was tried. Heeding every host's mark would put plain kills in doubt, as in [V480](V480-kills-pass-for-lost-disks.md).
-A host would have to tell a loss from a lag, as a tower does by withholding its report until all three collectors answer. But a host's report has outcomes, and cannot wait.
+The verdict no longer asks whether word of a lifting may be lost. It demands word that there was none. A supervisor's record of a fault is *final* once that has run its time or reached the last deadline,
+since nobody can lift it early after that. From report format 7, a copy without the operator's log needs that record for a fault that outlasts the blocks.
+
+| Not built | Against |
+|---|---|
+| Heed every host's mark of lost reports | It puts plain kills in doubt, as in [V480](V480-kills-pass-for-lost-disks.md). And a backup from after the last report leaves no node anything to miss. |
+| Go by the towers' mark that the run was stopped | A `run` that is then refused lifts faults too, and ends no run. |
+| Let a fault be lifted freely after the last block | That weakens the promise. |
+| Make the record that it has lasted only at the last deadline | `run` would have to wait for that deadline, or call the fault not seen through. |
 
 ## Cost
 
-None.
+One more record for each fault that outlasts the blocks. A new copy is `incomplete` until the last deadline, and for good if that supervisor ends between the last block and then.
+The directory of `run` is judged as before.
 
 ## Test
 
-Case V482, which is expected to fail.
+Case V482, and `VerdictTest.WhereTheCollectorsHaveLostReportsAFaultMustBeKnownToHaveLasted`.
