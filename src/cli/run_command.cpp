@@ -123,6 +123,7 @@ class RunCommand : public Command {
     const LoopbackLayout ports(sizing.hosts);
     RunSettings settings = settings_for(planner, ports.layout(), sizing.receivers_per_host);
     if (sizing.hosts > 1) settings.sharing.assign(sizing.hosts, sizing.hosts);
+    settings.scenario.extra_head_start = sizing.extra_head_start;
     RunDirectory run = begin(settings);
     RehearsalOptions options = rehearsal_options();
     options.cpu_split = sizing.cpu_split;
@@ -256,6 +257,7 @@ class RunCommand : public Command {
     settings.deal = dealing.deal;
     settings.left_out = dealing.left_out;
     settings.sharing = dealing.sharing;
+    settings.scenario.extra_head_start = dealing.extra_head_start;
     settings.receivers_per_host = std::min(receivers_per_host, settings.assignment().most_seats());
     return settings;
   }

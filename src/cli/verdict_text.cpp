@@ -106,10 +106,10 @@ void add_cluster_facts(std::vector<Row>& facts, const RunSettings& settings,
   facts.push_back(
       {"Restarts", fmt::format("{}, {}", nodes, counted(measured.receiver_restarts, "receiver"))});
   if (verdict.knows_backlog()) {
-    facts.push_back(
-        {"Backlog", fmt::format("at most {} ms, with a head start of {} ms; {} retried",
-                                whole_ms(measured.backlog), whole_ms(settings.head_start()),
-                                counted(measured.retried, "outcome"))});
+    facts.push_back({"Backlog", fmt::format("at most {} ms, with a head start of {} ms; {} retried",
+                                            whole_ms(verdict.largest_backlog(settings.scenario)),
+                                            whole_ms(settings.phones_head_start()),
+                                            counted(measured.retried, "outcome"))});
   }
   add_times(facts, "Decoded", measured.decode_times, "after the segment's end");
   add_times(facts, "Decode time", measured.latencies, "from a segment's last slot to the decode");

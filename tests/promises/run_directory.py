@@ -48,6 +48,8 @@ class Settings:
         self.margin_s = self.deadline_s - self.spread_s
         # Phones take turns for a whole frame, so under a short deadline all comes this much sooner.
         self.head_start_s = max(0.0, self.segment_s - self.deadline_s)
+        # A heavy crowd's blocks open this much sooner still. The feed does not move for that.
+        self.extra_head_start_s: float = settings.get("extra_head_start_ms", 0) / 1000
         self.budget: int = scenario["budget"]
         self.promise: float = scenario["promise"]
         self.plan_ahead: int = scenario["plan_ahead"]
@@ -73,7 +75,7 @@ class Settings:
 
     def opening_s(self, segment: int) -> float:
         """The run time from which receivers may have the segment's block."""
-        return (segment + 1) * self.segment_s - self.head_start_s
+        return (segment + 1) * self.segment_s - self.head_start_s - self.extra_head_start_s
 
     def hosts_of(self, phones: NDArray[np.int64]) -> NDArray[np.int64]:
         takers = np.repeat(np.arange(self.hosts), self._cards or 1)

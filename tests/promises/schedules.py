@@ -12,7 +12,7 @@ from promises.faults import HARMLESS, MACHINE, OPERATOR, Fault, Kind
 from promises.judge.judgement import RETURNS, STALLS
 from promises.judge.links import COLLECTORS, STORES, TOWERS
 from promises.judge.outcome_rules import ONLY_STALLED, OVERDUE, WITHHELD
-from promises.judge.time_rules import COSTLY_STOPS
+from promises.judge.time_rules import COSTLY_STOPS, EXTRA_HEAD_START
 from promises.lab.conditions import PERFECT, Conditions
 from promises.lab.lab import FORGED, STORE_LEADER
 from promises.lab.network import BLOCKED, BY_TCP, BY_UDP, LOST
@@ -82,6 +82,7 @@ class Schedule:
     lodgers: dict[str, str] = field(default_factory=dict)
     followed: bool = False
     stopped: tuple[str, ...] = ()
+    fitted: bool = False
 
     @property
     def needs(self) -> dict[str, int]:
@@ -126,6 +127,7 @@ class Schedule:
             self.lodgers,
             self.followed,
             self.stopped,
+            self.fitted,
         )
 
 
@@ -384,6 +386,22 @@ SCHEDULES = {
         verdict=None,
         options=LATE_SPREAD,
         hosts=3,
+    ),
+    # Its blocks open before their frames begin.
+    "heavy_crowd": Schedule(
+        50,
+        [
+            *on("host-1", Kind.CUT, 0.5, 1.7),
+            *on("host-2/0", Kind.PAUSE, 2.05, 2.15),
+            *on("host-1", Kind.PAUSE, 3.5, 6.2),
+            *on("host-2/1", Kind.KILL, 5, 5),
+            *on("host-2", Kind.KILL, 7, 7.5),
+        ],
+        must_see=[EXTRA_HEAD_START, "outcomes absent: paused", "outcomes absent: down"],
+        must_not_see=CHANGES[:3],
+        options=NO_HEAD_START,
+        hosts=2,
+        fitted=True,
     ),
     # Its phones are dear enough for the lab to catch a receiver among them.
     "cohorts_stopped": Schedule(

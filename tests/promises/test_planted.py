@@ -7,20 +7,16 @@ from pathlib import Path
 import pytest
 
 from promises.planted.bugs import BUGS, plant
-from promises.runner import default_program, run
-from promises.schedules import SCHEDULES
+from promises.runner import default_program
 
 
 @pytest.mark.parametrize(
     "name",
-    [
-        pytest.param(name, marks=pytest.mark.needs(**SCHEDULES[bug.schedule].needs))
-        for name, bug in BUGS.items()
-    ],
+    [pytest.param(name, marks=pytest.mark.needs(**bug.needs)) for name, bug in BUGS.items()],
 )
 def test_it_is_caught(name: str) -> None:
     home = Path(tempfile.mkdtemp(prefix="layercast-"))
-    result = run(plant(BUGS[name], default_program(), home / name))
-    if not BUGS[name].caught_in(result):
-        pytest.fail(f"{result.output}\nNo objection was '{BUGS[name].objection}'.", pytrace=False)
+    is_caught, found = BUGS[name].catch(plant(BUGS[name], default_program(), home), home)
+    if not is_caught:
+        pytest.fail(found, pytrace=False)
     shutil.rmtree(home)

@@ -89,6 +89,43 @@ def test_a_stop_at_work_costs_one_cohort(losses: list[int], rules: set[Rule]) ->
     assert set(findings.violations) == rules
 
 
+def with_extra_head_start(seconds: float, *faults: Fault) -> Timeline:
+    times = timeline(*faults)
+    times.settings.extra_head_start_s = seconds
+    return times
+
+
+def test_an_extra_head_start_moves_the_opening_by_a_second_at_most() -> None:
+    for extra_s, at, rules in (1, 4.998, {Rule.EARLY}), (1, 5, set()), (1.1, 6, {Rule.EARLY}):
+        look = Released(at, "host-1", RUN, 5, 0, 0.0, 1)
+        assert broken_by([look], with_extra_head_start(extra_s)) == rules
+
+
+@pytest.mark.parametrize(
+    "extra_s, paused_at, phones, is_allowed",
+    [
+        (1, 5.3, 64, True),
+        (1, 5.3, 65, False),
+        (1, 4.5, 1, False),
+        (1, 6.5, 1, False),
+        (0, 5.3, 1, False),
+    ],
+)
+def test_a_pause_in_an_extra_head_start_leaves_one_cohort_in_doubt(
+    extra_s: float, paused_at: float, phones: int, is_allowed: bool
+) -> None:
+    times = with_extra_head_start(
+        extra_s, Fault("host-1/0", Kind.PAUSE, paused_at, paused_at + 0.1)
+    )
+    times.settings.phones = 400
+    simulated = np.repeat([[1], [2], [Cause.LOSS], [Absence.PRESENT]], 400, axis=1)
+    run = simulated.copy()
+    run.T[: 4 * phones : 4, 1:3] = 0, Cause.IN_DOUBT
+    findings, leave = Findings(), leaves(times).of(5)
+    SegmentCheck(5, Outcomes(*run), Outcomes(*simulated), times, leave, findings).check_outcomes()
+    assert (not findings.violations) == is_allowed
+
+
 def supply(times: Timeline, overdue: bool) -> set[str]:
     """What is found if host-1 did not have segment 5 in its ring soon after the opening."""
     findings, same = Findings(), outcomes(0, 2, Cause.LOSS, Absence.PRESENT)

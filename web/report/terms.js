@@ -35,7 +35,7 @@ const TERMS = {
   deadline: "How long after its frame a phone may take to decode a segment.",
   "head start": "How much earlier than usual the hosts get each segment's packets. It gives a " +
     "host time for all its phones, and no phone more time to decode.",
-  backlog: "How long a segment's phones waited while their host still played earlier segments.",
+  backlog: "How long a host was still playing one segment's phones when the next was due.",
   retried: "Outcomes that were decoded again from scratch, because other work had taken the " +
     "host's core. The decode that counts is still whole and on time.",
   delay: "The most time from a picture's leaving the encoder to the deadline of its segment, " +

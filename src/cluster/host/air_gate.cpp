@@ -85,7 +85,7 @@ std::optional<Duration> AirGate::release(const RunClock& clock, Instant now) {
   Duration wait = Duration::max();
   for (std::uint32_t segment = unsealed_; segment < settings_.scenario.segments; ++segment) {
     std::optional<Instant>& origin = block_of(segment).origin;
-    const Duration until_start = origin_ + schedule_.timeline().frame_start(segment) - now;
+    const Duration until_start = origin_ + schedule_.timeline().block_begin(segment) - now;
     if (!origin && (!may_begin || until_start > Duration::zero())) {
       wait = std::min(wait, may_begin ? until_start : kBundlePeriod);
       break;

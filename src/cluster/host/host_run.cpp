@@ -234,7 +234,7 @@ void HostRun::note_decoding(Instant now) {
   for (std::uint32_t segment = std::max(unsealed_, finished_); segment < scenario_.segments;
        ++segment) {
     const Instant origin = gate_.origin_of(segment);
-    if (now < origin + scenario_.start_of(segment)) break;
+    if (now < origin + scenario_.times().block_begin(segment)) break;
     timeliness_.note_decoding(segment, origin, now);
   }
 }

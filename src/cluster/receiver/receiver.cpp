@@ -79,7 +79,7 @@ void Receiver::update_passes(const Schedule& schedule, Instant now) {
 
   next_segment_ = std::max(next_segment_, first_open);
   const std::uint32_t upcoming =
-      std::max(first_open, first_segment_after(scenario_, now - schedule.origin));
+      std::max(first_open, first_block_after(scenario_, now - schedule.origin));
   for (; next_segment_ < scenario_.segments && (next_segment_ <= upcoming || passes_.empty());
        ++next_segment_) {
     passes_.push_back(player_.begin(next_segment_));

@@ -56,7 +56,7 @@ std::size_t ResultTable::bytes_for(const RunSettings& settings) {
 }
 
 std::uint32_t ResultTable::rows_for(const Scenario& scenario) {
-  return first_segment_after(scenario, scenario.deadline_of(0) + kSealDelay + kSealSlack);
+  return first_block_after(scenario, scenario.deadline_of(0) + kSealDelay + kSealSlack);
 }
 
 ResultTable::ResultTable(ByteSpan memory, const RunSettings& settings)
@@ -65,7 +65,9 @@ ResultTable::ResultTable(ByteSpan memory, const RunSettings& settings)
       rows_(rows_for(settings.scenario)),
       columns_(columns_for(settings)),
       layers_(settings.scenario.video.most_layers()),
-      decode_unit_(unit_for(settings.scenario.times().time_allowed())),
+      earliest_decode_(settings.scenario.times().opening(0) - settings.scenario.start_of(1)),
+      latest_decode_(last_decode_time(settings.scenario, 0) - settings.scenario.start_of(1)),
+      decode_unit_(unit_for(latest_decode_ - earliest_decode_)),
       latency_unit_(unit_for(settings.scenario.times().margin())) {
   for (const Ladder& ladder : settings.scenario.video.ladders()) is_a_top_.set(ladder.layers());
 }
@@ -107,17 +109,19 @@ std::optional<PhoneResult> ResultTable::result(std::uint32_t segment, std::uint3
       (outcome.cause == Cause::kNone ? !is_a_top_[outcome.layer] : outcome.layer == layers_)) {
     return PhoneResult{{.cause = Cause::kFailed}};
   }
-  return PhoneResult{outcome, kDecodeTime.get(entry) * decode_unit_,
-                     kLatency.get(entry) * latency_unit_, kRetried.get(entry) != 0};
+  return PhoneResult{
+      outcome, std::min(earliest_decode_ + kDecodeTime.get(entry) * decode_unit_, latest_decode_),
+      kLatency.get(entry) * latency_unit_, kRetried.get(entry) != 0};
 }
 
 void ResultTable::set_result(std::uint32_t segment, std::uint32_t place,
                              const PhoneResult& result) {
-  const std::uint64_t value = kLayer.put(result.outcome.layer) |
-                              kCause.put(static_cast<std::uint8_t>(result.outcome.cause)) |
-                              kDecodeTime.put(in_units(result.decode_time, decode_unit_)) |
-                              kLatency.put(in_units(result.latency, latency_unit_)) |
-                              kRetried.put(result.was_retried ? 1 : 0);
+  const std::uint64_t value =
+      kLayer.put(result.outcome.layer) |
+      kCause.put(static_cast<std::uint8_t>(result.outcome.cause)) |
+      kDecodeTime.put(in_units(result.decode_time - earliest_decode_, decode_unit_)) |
+      kLatency.put(in_units(result.latency, latency_unit_)) |
+      kRetried.put(result.was_retried ? 1 : 0);
   words_[word_of(segment, place)].store(std::uint64_t{segment + 1} << kValueBits | value,
                                         std::memory_order_relaxed);
 }

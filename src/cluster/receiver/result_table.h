@@ -22,8 +22,9 @@ namespace layercast::inline receiver {
 
 struct PhoneResult {
   Outcome outcome;
-  // Until its highest layer was verified: from the end of the segment's frame, and from the start
-  // of its cohort. Each is kept rounded up to a 65,535th of the most that it may be.
+  // Until its highest layer was verified: from the end of the segment's frame, which a head start
+  // can make negative, and from the start of its cohort. Each is kept rounded up to a 65,535th of
+  // its range.
   Duration decode_time{};
   Duration latency{};
   bool was_retried = false;
@@ -63,6 +64,8 @@ class ResultTable {
   std::size_t columns_;
   std::uint32_t layers_;
   std::bitset<kMaxLayers + 1> is_a_top_;  // Of some stream.
+  Duration earliest_decode_;
+  Duration latest_decode_;
   Duration decode_unit_;
   Duration latency_unit_;
 };

@@ -72,7 +72,7 @@ const RingNotices& notices_in(ByteView memory) {
 }  // namespace
 
 RingShape RingShape::of(const Scenario& scenario, std::string_view settings) {
-  const std::uint32_t live = first_segment_after(scenario, scenario.deadline_of(0) - Duration(1));
+  const std::uint32_t live = first_block_after(scenario, scenario.deadline_of(0) - Duration(1));
   return {.frames = std::min(live + 1, scenario.segments),
           .slots = scenario.budget,
           .packet_bytes = scenario.packet_bytes,

@@ -32,7 +32,7 @@ struct RingShape {
   std::uint32_t packet_bytes = 0;
   std::uint32_t settings_bytes = 0;
 
-  // A frame for every segment that can be between its start and its deadline, and one to spare.
+  // A frame for every segment that can be between its begin and its deadline, and one to spare.
   static RingShape of(const Scenario& scenario, std::string_view settings);
 
   std::size_t bytes() const;

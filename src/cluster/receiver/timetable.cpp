@@ -13,6 +13,10 @@ std::uint32_t first_segment_after(const Scenario& scenario, Duration time) {
   return std::min<std::int64_t>(time / scenario.start_of(1) + 1, scenario.segments);
 }
 
+std::uint32_t first_block_after(const Scenario& scenario, Duration time) {
+  return first_segment_after(scenario, time - scenario.times().block_begin(0));
+}
+
 Duration last_decode_time(const Scenario& scenario, std::uint32_t segment) {
   constexpr Duration kMostSpared = std::chrono::milliseconds(5);
   const SegmentTimes times = scenario.times();

@@ -28,6 +28,10 @@ struct Interval {
 // The first segment that begins after `time`, or the number of segments if there is none.
 std::uint32_t first_segment_after(const Scenario& scenario, Duration time);
 
+// The same for the first whose block begins after `time`. A head start may put that before its
+// frame.
+std::uint32_t first_block_after(const Scenario& scenario, Duration time);
+
 // A layer that is verified later does not count. A reading of the run time is never exact, so it
 // can confirm only a decode that had a little time to spare.
 Duration last_decode_time(const Scenario& scenario, std::uint32_t segment);

@@ -354,10 +354,10 @@ RunSettings read_settings(const Setting& document) {
   settings.keeps_unjudged_groups =
       !document["keeps_unjudged_groups"] || document["keeps_unjudged_groups"].flag();
   settings.has_head_start = document["has_head_start"] && document["has_head_start"].flag();
-  if (const Setting extra = document["extra_head_start_ms"]) {
-    settings.extra_head_start = std::chrono::milliseconds(extra.whole(0, kMaxExtraHeadStartMs));
-  }
   Scenario& scenario = settings.scenario;
+  if (const Setting extra = document["extra_head_start_ms"]) {
+    scenario.extra_head_start = std::chrono::milliseconds(extra.whole(0, kMaxExtraHeadStartMs));
+  }
   scenario.best_effort = document["best_effort"].flag();
   // Before there was a choice, runs were planned for their mean.
   if (!document["scenario"]["shed_peaks"]) scenario.shed_peaks = true;
@@ -388,7 +388,7 @@ std::string serialize(const RunSettings& settings) {
       {"simulated", settings.simulated},
       {"keeps_unjudged_groups", settings.keeps_unjudged_groups},
       {"has_head_start", settings.has_head_start},
-      {"extra_head_start_ms", settings.extra_head_start / std::chrono::milliseconds(1)},
+      {"extra_head_start_ms", settings.scenario.extra_head_start / std::chrono::milliseconds(1)},
       {"hosts", settings.hosts},
       {"receivers_per_host", settings.receivers_per_host},
       {"planner_hint", settings.planner_hint}};

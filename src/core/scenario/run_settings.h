@@ -24,9 +24,6 @@ struct RunSettings {
   bool keeps_unjudged_groups = false;
   // Their towers sent no earlier under a short deadline.
   bool has_head_start = true;
-  // Whole milliseconds by which a heavy crowd gets its blocks earlier still, so that a backlog can
-  // drain.
-  Duration extra_head_start{};
   std::uint32_t hosts = 1;
   std::uint32_t receivers_per_host = 1;
   // From Planner::hint(), as text. It spares the towers and the report a search, and changes no
@@ -46,9 +43,11 @@ struct RunSettings {
     return {scenario.phones(), hosts, receivers_per_host, deal};
   }
 
+  // The towers'.
   Duration head_start() const {
-    return (has_head_start ? scenario.times().head_start() : Duration::zero()) + extra_head_start;
+    return has_head_start ? scenario.times().head_start() : Duration::zero();
   }
+  Duration phones_head_start() const { return head_start() + scenario.extra_head_start; }
 
   // Whether the plan is one of this run's, with its layers, slots and room for packets.
   bool fits(const Plan& plan) const {

@@ -237,6 +237,9 @@ struct Scenario {
   VideoPlayer player;
   Assumption assumption = Assumption::kNone;
   bool best_effort = false;
+  // Whole milliseconds by which a rehearsal opens each block earlier still, so that a heavy crowd's
+  // backlog can drain. They come out of the feed's lead, and change no plan or outcome.
+  Duration extra_head_start{};
   // Only in runs stored by 0.2.0, whose chains started afresh with each segment.
   bool channel_restarts = false;
   // Only in runs stored by 0.4.0 or earlier, whose events may strike a slot that starts at their
@@ -269,14 +272,15 @@ struct Scenario {
   FrameTiming timing() const { return {budget, static_cast<double>(segment_ms), air}; }
   Spread spread() const { return {spread_ms.value_or(0), spread_edge}; }
   // Takes time and memory in proportion to the budget, so keep the result.
-  Timeline timeline() const { return {timing(), spread(), deadline_ms}; }
+  Timeline timeline() const { return {timing(), spread(), deadline_ms, extra_head_start}; }
   std::uint32_t packet_bytes_in(std::size_t mode) const {
     return modes.empty() ? packet_bytes : modes[mode].packet_bytes;
   }
 
   SegmentTimes times() const {
     using std::chrono::milliseconds;
-    return {milliseconds(segment_ms), milliseconds(spread().ms), milliseconds(deadline_ms)};
+    return {milliseconds(segment_ms), milliseconds(spread().ms), milliseconds(deadline_ms),
+            extra_head_start};
   }
   Duration start_of(std::uint32_t segment) const { return times().frame_start(segment); }
   Duration deadline_of(std::uint32_t segment) const { return times().deadline(segment); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "core/base/duration.h"
@@ -14,8 +15,9 @@ namespace layercast::inline timeline {
 //        |--------- its frame ---------|---- the spread ----|-- margin --|
 class SegmentTimes {
  public:
-  constexpr SegmentTimes(Duration frame, Duration spread, Duration deadline)
-      : frame_(frame), spread_(spread), deadline_(deadline) {}
+  constexpr SegmentTimes(Duration frame, Duration spread, Duration deadline,
+                         Duration extra_head_start = {})
+      : frame_(frame), spread_(spread), deadline_(deadline), extra_head_start_(extra_head_start) {}
 
   constexpr Duration frame_length() const { return frame_; }
   // From the end of a segment's frame to its deadline.
@@ -34,11 +36,16 @@ class SegmentTimes {
 
   // Simulated phones share cores, so a rehearsal gives them a whole frame's time in which to take
   // turns. They may have the block from its opening: its frame's end, less any head start.
+  // This is the part of that for which the feed runs further ahead.
   constexpr Duration head_start() const {
     return frame_ > deadline_ ? frame_ - deadline_ : Duration::zero();
   }
   constexpr Duration opening(std::uint32_t segment) const {
-    return frame_start(segment + 1) - head_start();
+    return frame_start(segment + 1) - head_start() - extra_head_start_;
+  }
+  // From when hosts and receivers deal with the segment.
+  constexpr Duration block_begin(std::uint32_t segment) const {
+    return std::min(frame_start(segment), opening(segment));
   }
 
   // The segments that may have a packet on air from `from` up to `to`, which are not negative.
@@ -51,6 +58,7 @@ class SegmentTimes {
   Duration frame_;
   Duration spread_;
   Duration deadline_;
+  Duration extra_head_start_;
 };
 
 }  // namespace layercast::inline timeline

@@ -40,8 +40,10 @@ std::vector<std::uint32_t> deal_frame(const FrameTiming& frame, Spread spread) {
 
 }  // namespace
 
-Timeline::Timeline(const FrameTiming& frame, Spread spread, std::uint32_t deadline_ms)
-    : SegmentTimes(from_ms(frame.segment_ms), from_ms(spread.ms), from_ms(deadline_ms)),
+Timeline::Timeline(const FrameTiming& frame, Spread spread, std::uint32_t deadline_ms,
+                   Duration extra_head_start)
+    : SegmentTimes(from_ms(frame.segment_ms), from_ms(spread.ms), from_ms(deadline_ms),
+                   extra_head_start),
       frame_(frame),
       offsets_(frame.slots),
       block_slots_(frame.slots) {

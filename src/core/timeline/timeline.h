@@ -54,7 +54,8 @@ struct BlockSlot {
 // Run slots are numbered from the start of frame 0.
 class Timeline : public SegmentTimes {
  public:
-  Timeline(const FrameTiming& frame, Spread spread, std::uint32_t deadline_ms);
+  Timeline(const FrameTiming& frame, Spread spread, std::uint32_t deadline_ms,
+           Duration extra_head_start = {});
 
   const FrameTiming& frame() const { return frame_; }
   // Of a frame, and of a block.

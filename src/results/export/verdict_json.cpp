@@ -284,8 +284,10 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
       {"receiver_restarts", measured.receiver_restarts},
       {"slowest_resume", verdict.slowest_resume},
       {"retried", measured.retried},
-      {"head_start_ms", settings.simulated ? Json() : Json(whole_ms(settings.head_start()))},
-      {"largest_backlog_ms", verdict.knows_backlog() ? Json(whole_ms(measured.backlog)) : Json()},
+      {"head_start_ms", settings.simulated ? Json() : Json(whole_ms(settings.phones_head_start()))},
+      {"largest_backlog_ms", verdict.knows_backlog()
+                                 ? Json(whole_ms(verdict.largest_backlog(settings.scenario)))
+                                 : Json()},
       {"segments_with_two_plans", verdict.two_plans.count()},
       {"decode_ms", quantiles_json(measured.decode_times)},
       {"latency_ms", quantiles_json(measured.latencies)},

@@ -303,8 +303,8 @@ struct Batch {
   std::uint32_t slowest_resume = 0;
   // The outcomes that were played again from scratch, since their cohort was kept from its core.
   std::uint32_t retried = 0;
-  // The longest that this segment's phones waited behind the work of earlier segments.
-  Duration backlog{};
+  // From the block's opening until its last layer was verified.
+  Duration busy_for{};
   // The host's and its receivers', since the last batch.
   Duration cpu_time{};
   // To each phone's last verified decode: from the end of the segment's frame, and from the start

@@ -203,7 +203,7 @@ Batch unseal_batch(const Report& report) {
       .receiver_restarts = sealed.receiver_restarts(),
       .slowest_resume = sealed.slowest_resume(),
       .retried = sealed.retried(),
-      .backlog = unpack_time(sealed.backlog_ns()),
+      .busy_for = unpack_time(sealed.busy_ns()),
       .cpu_time = Duration(sealed.cpu_ns()),
       .decode_times = unpack(sealed.decode_times()),
       .latencies = unpack(sealed.latencies()),
@@ -329,7 +329,7 @@ Report seal(const Batch& batch) {
   sealed.set_receiver_restarts(batch.receiver_restarts);
   sealed.set_slowest_resume(batch.slowest_resume);
   sealed.set_retried(batch.retried);
-  sealed.set_backlog_ns(batch.backlog.count());
+  sealed.set_busy_ns(batch.busy_for.count());
   sealed.set_cpu_ns(batch.cpu_time.count());
   pack(batch.decode_times, *sealed.mutable_decode_times());
   pack(batch.latencies, *sealed.mutable_latencies());

@@ -33,7 +33,7 @@ struct HostOutcomes {
 struct Measurements {
   std::uint64_t receiver_restarts = 0;
   std::uint64_t retried = 0;
-  Duration backlog{};  // The largest.
+  Duration busy_for{};  // The longest.
   Duration cpu_time{};
   Histogram decode_times;
   Histogram latencies;
@@ -45,7 +45,7 @@ struct Measurements {
   void add(const Part& part) {
     receiver_restarts += part.receiver_restarts;
     retried += part.retried;
-    backlog = std::max(backlog, part.backlog);
+    busy_for = std::max(busy_for, part.busy_for);
     cpu_time += part.cpu_time;
     decode_times.add(part.decode_times);
     latencies.add(part.latencies);

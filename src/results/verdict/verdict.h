@@ -98,6 +98,11 @@ struct Verdict {
   bool knows_backlog() const { return format > kFormatOf07; }
   // With the replays in place of the group's absent outcomes and its misses in doubt.
   std::optional<double> replayed_share(std::size_t group) const;
+  // The longest that a host was still playing a block after the next one's opening.
+  Duration largest_backlog(const Scenario& scenario) const {
+    return std::max(totals.measurements.busy_for - scenario.times().frame_length(),
+                    Duration::zero());
+  }
   double cpu_seconds() const;
   // The ruling, and what must not be overlooked beside it.
   std::string headline() const;

@@ -256,6 +256,20 @@ TEST_F(HostRunTest, OneThatWasTooBusyToHearMissedThoseSegments) {
   EXPECT_THAT(batches[0].outcomes, Each(Outcome{0, Cause::kMissed}));
 }
 
+TEST_F(HostRunTest, AnExtraHeadStartPlaysBlocksBeforeTheirFramesAndTellsHowLongThatTook) {
+  run.scenario.extra_head_start = 1s;
+  start(3, 100, 100);
+  set_time(-500ms);
+  for (const std::uint32_t segment : {0, 1, 2}) air(segment);
+  finish();
+
+  for (const Batch& batch : batches) {
+    EXPECT_EQ(batch.outcomes, run.simulate(batch.segment));
+    EXPECT_GE(batch.busy_for, -500ms - run.scenario.times().opening(batch.segment));
+    EXPECT_LT(batch.busy_for, 900ms);
+  }
+}
+
 TEST_F(HostRunTest, OverloadIsMissedAndNeverLossOrAbsence) {
   run.scenario.groups[0] = {.name = "crowd", .phones = 2'000'000};
   run.settings.receivers_per_host = 1;

@@ -409,6 +409,22 @@ TEST(Receiver, ARestartedOnePlaysEveryBlockThatIsStillInTheRing) {
   }
 }
 
+TEST(Receiver, HoldsAndPlaysAllTheBacklogThatAnExtraHeadStartAllows) {
+  SmallRun run(20);
+  run.scenario.segments = 30;
+  run.scenario.segment_ms = run.scenario.deadline_ms = 100;
+  run.scenario.extra_head_start = 1s;
+  const SegmentTimes times = run.scenario.times();
+  ASSERT_EQ(times.opening(11), times.deadline(0));
+  Bench bench(run);
+  for (std::uint32_t segment = 0; segment <= 10; ++segment) bench.air(run.encode(segment));
+  bench.set_time(times.opening(10));
+  bench.play_all_that_is_due();
+  for (std::uint32_t segment = 0; segment <= 10; ++segment) {
+    EXPECT_EQ(bench.outcomes(segment), run.simulate(segment)) << segment;
+  }
+}
+
 TEST(Receiver, KeepsResultsForAHostThatHasYetToSealThem) {
   const SmallRun run(20);
   const std::uint32_t same_row = ResultTable::rows_for(run.scenario);

@@ -26,12 +26,25 @@ TEST_F(ResultTableTest, AnEntryBelongsToItsOwnSegmentAlone) {
 }
 
 TEST_F(ResultTableTest, ADecodeNeverLooksEarlierThanItWas) {
-  for (const Duration time : {0ns, 1ns, 1'234'567'891ns, 60'000'000'000ns}) {
+  for (const Duration time : {0ns, 1ns, 1'234'567'891ns, 59'995'000'000ns}) {
     table.set_result(3, 0, {{2, Cause::kNone}, time, time / 2});
     EXPECT_GE(table.result(3, 0)->latency, time / 2);
     EXPECT_LE(table.result(3, 0)->latency, time / 2 + 1ms);
     EXPECT_GE(table.result(3, 0)->decode_time, time);
     EXPECT_LE(table.result(3, 0)->decode_time, time + 1ms);
+  }
+}
+
+TEST_F(ResultTableTest, KeepsADecodeFromTheOpeningToTheLastMomentThatCounts) {
+  RunSettings settings = run.settings;
+  settings.scenario.deadline_ms = 20;
+  settings.scenario.extra_head_start = 1s;
+  AlignedBytes own_memory(ResultTable::bytes_for(settings));
+  ResultTable early(own_memory, settings);
+  const Duration opening = settings.scenario.times().opening(0) - settings.scenario.start_of(1);
+  for (const Duration time : {opening, Duration(19ms)}) {
+    early.set_result(3, 0, {{2, Cause::kNone}, time});
+    EXPECT_EQ(early.result(3, 0)->decode_time, time);
   }
 }
 

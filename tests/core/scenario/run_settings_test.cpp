@@ -14,7 +14,6 @@ using testing::ThrowsMessage;
 RunSettings elaborate_settings() {
   RunSettings settings{.id = ~RunId{0}, .serial = 7, .hosts = 3, .receivers_per_host = 2};
   settings.planner_hint = "a \"hint\"";
-  settings.extra_head_start = std::chrono::milliseconds(750);
   settings.scenario =
       load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
                      .seed = ~std::uint64_t{1},
@@ -26,6 +25,7 @@ RunSettings elaborate_settings() {
                                   "fault=[{action='pause',node='host-2',at_s=1.5,for_s=2}]"},
                      .assume_independent = true})
           .scenario;
+  settings.scenario.extra_head_start = std::chrono::milliseconds(750);
   const std::vector<std::uint8_t> lost{1, 0, 0, 1, 1, 0, 1};
   settings.scenario.groups.back().loss = {
       TraceReplay{{std::make_shared<LossTrace>(lost)}, 1.0 / 3}};
@@ -41,7 +41,7 @@ TEST(RunSettings, SurviveTheRoundTripExactly) {
   const RunSettings read = parse_run_settings(text);
   EXPECT_EQ(serialize(read), text);
   EXPECT_EQ(read.id, ~RunId{0});
-  EXPECT_EQ(read.extra_head_start, std::chrono::milliseconds(750));
+  EXPECT_EQ(read.scenario.extra_head_start, std::chrono::milliseconds(750));
   EXPECT_EQ(read.scenario.seed, ~std::uint64_t{1});
   EXPECT_EQ(read.scenario.assumption, Assumption::kIndependent);
   EXPECT_EQ(read.scenario.air->on_ms, 20.1);

@@ -49,6 +49,7 @@ class Excuse(enum.IntFlag):
     UNREPORTED = enum.auto()
     UNPROMISED = enum.auto()  # Past the limits of promise 3.
     IN_DOUBT = enum.auto()  # It may have been away, and other faults struck the witnesses.
+    STOPPED_EARLY = enum.auto()  # A pause before its turn leaves the running cohort in doubt.
     # The rest excuse nothing.
     FROZEN = enum.auto()  # The phone cannot have verified any layer in time.
     AWAY = enum.auto()  # What the phone lost must not count against the promised share.
@@ -235,6 +236,7 @@ class Allowances:
             self._grant_lower(fault, range(first, beyond))
             for segment in range(first, beyond):
                 self._grant(fault, range(segment, segment + 1), self._of_pause(fault, segment))
+            self._grant(fault, self._opened_early_in(fault), Excuse.STOPPED_EARLY)
         elif fault.kind is Kind.STARVE:
             self._grant_lower(fault, range(first, beyond))
             self._grant(fault, range(first, beyond), Excuse.UNPROMISED | Excuse.NOT_THE_FEED)
@@ -386,6 +388,15 @@ class Allowances:
             ]
         )
 
+    def _opened_early_in(self, pause: Fault) -> range:
+        """The segments whose extra head start was running when it began."""
+        timeline, settings = self._timeline, self._timeline.settings
+        if not settings.extra_head_start_s or pause.part == "host":
+            return range(0)
+        since_first = pause.start - settings.opening_s(0)
+        first = timeline.segment_at(since_first - settings.extra_head_start_s - timeline.slack_s)
+        return range(first + 1, timeline.segment_at(since_first + timeline.slack_s) + 1)
+
     def _of_pause(self, pause: Fault, segment: int) -> Excuse:
         timeline, excuse = self._timeline, Excuse(0)
         seeming = widened((pause.start - WATCH_S, pause.end + MOST_DOUBT_S), timeline.slack_s)
@@ -401,7 +412,8 @@ class Allowances:
         throughout = timeline.lasted(
             pause, (timeline.air_time(segment), timeline.deadline(segment))
         )
-        if throughout and pause.part != "host":
+        opened = timeline.settings.opening_s(segment), timeline.deadline(segment)
+        if throughout and timeline.lasted(pause, opened) and pause.part != "host":
             excuse |= Excuse.FROZEN
         if not self._surely_on_offer(pause, segment):
             return excuse | UNPROVEN

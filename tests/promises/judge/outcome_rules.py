@@ -9,7 +9,7 @@ from promises.judge.export import Absence, Cause, Mask, Numbers, Outcomes
 from promises.judge.findings import Findings, Rule
 from promises.judge.report_rules import Reports
 from promises.judge.stalls import Leave
-from promises.judge.timeline import Timeline
+from promises.judge.timeline import LARGEST_COHORT, Timeline
 from promises.run_directory import Batch
 
 ONLY_STALLED = "outcomes that only a stall can have changed"
@@ -153,8 +153,19 @@ class SegmentCheck:
         self._forbid(Rule.CAUSE, changed & (run.cause < Cause.MISSED) & ~spared & ~unlucky)
         blames_the_feed = changed & (run.cause == Cause.FEED)
         self._forbid(Rule.CAUSE, blames_the_feed & self._has(Excuse.NOT_THE_FEED))
-        self._forbid_unless(Excuse.LOWER, Rule.ISOLATION, changed)
-        self._forbid(Rule.CAUSE, (run.cause == Cause.IN_DOUBT) & ~self._has(Excuse.IN_DOUBT))
+        unproven = (run.cause == Cause.IN_DOUBT) & ~self._has(Excuse.IN_DOUBT)
+        stopped = self._single_cohorts(unproven & self._has(Excuse.STOPPED_EARLY))
+        self._forbid_unless(Excuse.LOWER, Rule.ISOLATION, changed & ~stopped)
+        self._forbid(Rule.CAUSE, unproven & ~stopped)
+
+    def _single_cohorts(self, phones: Mask) -> Mask:
+        """Leaves out those of any receiver that has more than a cohort among them."""
+        settings, kept = self._timeline.settings, phones.copy()
+        for host in np.unique(settings.hosts_of(np.flatnonzero(phones))):
+            for receiver in range(settings.receivers_per_host):
+                own = settings.phones_of(host, receiver)
+                kept[own] &= phones[own].sum() <= LARGEST_COHORT
+        return kept
 
     def _check_plain_absences(self) -> None:
         away = self._has(Excuse.UNFED) | self._has(Excuse.AWAY) & ~self.unchanged

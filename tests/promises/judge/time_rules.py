@@ -9,21 +9,26 @@ from promises.faults import index_of
 from promises.history import History, Released, Stopped
 from promises.judge.export import Outcomes
 from promises.judge.findings import Findings, Rule
-from promises.judge.timeline import MOST_DOUBT_S, Timeline
+from promises.judge.timeline import LARGEST_COHORT, LEAD_S, MOST_DOUBT_S, Timeline
 
 # By how much the lab's and the recorder's readings of one clock may differ.
 CLOCK_READING_S = 0.001
-LARGEST_COHORT = 64
+MOST_EXTRA_HEAD_START_S = LEAD_S / 2
 # A receiver spends no more of its work between one cohort's last layer and the next one's start.
 UNTIMED_SHARE = 0.1
 # The chance that such a receiver is blamed for the luck of its stops.
 FALSE_ALARM = 1e-7
 STOPS = "receivers stopped at work"
 COSTLY_STOPS = "stops that cost a cohort"
+EXTRA_HEAD_START = "milliseconds of extra head start"
 
 
 def check_releases(history: History, timeline: Timeline, findings: Findings) -> None:
     """A block has one clock for its opening, its end and its deadline, which never goes back."""
+    if extra_s := timeline.settings.extra_head_start_s:
+        findings.figures[EXTRA_HEAD_START] = round(extra_s * 1000)
+    if extra_s > MOST_EXTRA_HEAD_START_S:
+        findings.violate(Rule.EARLY, f"the run took {extra_s} s of extra head start")
     origins: dict[tuple[int, int], float] = {}
     for released in history.of(Released):
         findings.figures["releases checked"] += 1

@@ -12,6 +12,7 @@ NEARBY_S = 6.0
 LEAD_S = 2.0
 # The most by which a host's clock may be ahead when a block begins on it.
 MOST_DOUBT_S = LEAD_S / 4
+LARGEST_COHORT = 64
 
 
 def overlap(one: Span, other: Span) -> bool:

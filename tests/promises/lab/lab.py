@@ -115,11 +115,14 @@ class Lab:
         hosts = itertools.cycle(self.cluster.with_role("host"))
         for segment, host in zip(range(settings.segments), hosts):
             opening_s = settings.opening_s(segment)
-            wait_s = started.latest + (segment * settings.segment_s + opening_s) / 2 - now()
+            begin_s = segment * settings.segment_s - settings.extra_head_start_s
+            wait_s = started.latest + (begin_s + opening_s) / 2 - now()
+            # With an extra head start, a block may have no clock until it opens.
+            timed_by = segment - 1 if settings.extra_head_start_s else segment
             if wait_s > 0:
                 time.sleep(wait_s)
                 for tap in self._ring_taps(host, started):
-                    tap.look_around(segment, opening_s)
+                    tap.look_around(segment, opening_s, timed_by)
 
     def stop_at_work(self, target: str, started: Started, settings: Settings) -> list[Fault]:
         """A receiver, in each segment. Returns the pauses."""

@@ -86,9 +86,9 @@ class RingTap:
             )
         return released
 
-    def look_around(self, segment: int, opening_s: float) -> None:
-        """On either side of that time on the block's own clock, if the block has begun."""
-        if (frame := self._frames().get(segment)) is None:
+    def look_around(self, segment: int, opening_s: float, timed_by: int) -> None:
+        """On either side of that time on the clock of block `timed_by`, if that has begun."""
+        if (frame := self._frames().get(timed_by)) is None:
             return
         for offset_s in (JUST_BEFORE_S, WELL_AFTER_S):
             time.sleep(max(0.0, from_boot_clock(frame.origin) + opening_s + offset_s - now()))

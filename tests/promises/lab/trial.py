@@ -38,6 +38,7 @@ WAIT_S = 20
 RECEIVERS_STARTED_PER_S = 300
 USAGE_EVERY_S = 30.0
 LOOK_EVERY_S = 0.23
+FIT = "--phones=5000000", "--fit"
 OFF_AIR_NOTICES = "times that run said that segments were off air"
 STALE_TIMES = "acknowledgements in the next run that took longer than all of it"
 
@@ -60,6 +61,8 @@ class Trial:
     followed: bool = False
     # Receivers, such as "host-1/0", that are stopped at their work in each segment.
     stopped: tuple[str, ...] = ()
+    # The crowd is as large as `--fit` makes it.
+    fitted: bool = False
 
     @property
     def wait_s(self) -> int:
@@ -92,8 +95,8 @@ def conduct(trial: Trial, program: Path, home: Path) -> Findings:
         (home / "delays.txt").write_text("".join(f"{delay}\n" for delay in witness.delays))
     faults += stalls
     write_faults(home / "faults.csv", faults)
-    simulations = _simulate(trial, program, home)
     run = RunDirectory(home / "run")
+    simulations = _simulate(trial, program, home, run.settings.phones)
     history = History.read(home / "history", run.settings.run)
     findings = judge(Case(program, run, simulations, history, faults))
     findings.figures.update(meters)
@@ -101,9 +104,10 @@ def conduct(trial: Trial, program: Path, home: Path) -> Findings:
     return findings
 
 
-def _simulate(trial: Trial, program: Path, home: Path) -> list[RunDirectory]:
+def _simulate(trial: Trial, program: Path, home: Path, phones: int) -> list[RunDirectory]:
     """Under each tower's proposals."""
-    commands = {"simulation": [program, "simulate", trial.scenario, *trial.options, "--out"]}
+    options = [*trial.options, f"--phones={phones}"] if trial.fitted else trial.options
+    commands = {"simulation": [program, "simulate", trial.scenario, *options, "--out"]}
     if trial.rival_towers:
         commands["rival"] = [program.with_name(RIVAL_SIMULATION), home / "run"]
     with (home / "simulate.log").open("wb") as log:
@@ -139,7 +143,7 @@ class _Rehearsal:
         )
         self._tend_until(lambda: self._lab.store_leader() is not None, START_LIMIT_S)
         self._lab.keep_old_copies()
-        operator = self._start_run("run", self._trial.options)
+        operator = self._start_run("run", [*self._trial.options, *(FIT * self._trial.fitted)])
         started = self._started = self._await_air(operator)
         settings = Settings((self._home / "run" / "run.json").read_text())
         faults = self._strike_and_watch(operator, started, settings)

@@ -1,7 +1,9 @@
 """Builds the product with each planted bug. A unit test and a schedule must both expose it."""
 
+import os
 import shutil
 import subprocess
+import sys
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -10,7 +12,7 @@ from promises.judge.findings import Rule
 from promises.judge.judgement import RETURNS
 from promises.judge.outcome_rules import WITHHELD
 from promises.lab.trial import RIVAL_SIMULATION
-from promises.runner import Job, Result, run
+from promises.runner import Job, run
 from promises.schedules import SCHEDULES
 from promises.schema import REPOSITORY
 
@@ -41,11 +43,34 @@ class Bug:
         """The one file that the patch changes."""
         return self.patch.read_text().partition("+++ b/")[2].split()[0]
 
-    def caught_in(self, result: Result) -> bool:
+    @property
+    def needs(self) -> dict[str, int]:
+        return SCHEDULES[self.schedule].needs
+
+    def catch(self, program: Path, home: Path) -> tuple[bool, str]:
+        """Whether the program, which has the bug, is caught, and what was found."""
+        result = run(Job(self.schedule, program, home / "trial"))
         findings = result.findings
-        return findings is not None and self.objection in SCHEDULES[self.schedule].objections(
-            findings
+        if findings is None or self.objection not in SCHEDULES[self.schedule].objections(findings):
+            return False, f"{result.output}\nNo objection was '{self.objection}'."
+        return True, findings["examples"].get(self.objection, [""])[0]
+
+
+class BugOfACase(Bug):
+    """The lab cannot expose it. `schedule` is a case's ID, and `objection` what that prints."""
+
+    @property
+    def needs(self) -> dict[str, int]:
+        return {"cores": 2, "faults": True}
+
+    def catch(self, program: Path, home: Path) -> tuple[bool, str]:
+        done = subprocess.run(
+            [sys.executable, REPOSITORY / "tests/cases/try", self.schedule],
+            env=os.environ | {"LAYERCAST": str(program)},
+            capture_output=True,
+            text=True,
         )
+        return done.returncode == 1 and self.objection in done.stdout, done.stdout + done.stderr
 
 
 BUGS = {
@@ -106,6 +131,20 @@ BUGS = {
             Rule.MARGIN,
             "receiver",
             "Receiver.AStopCostsOnlyTheRunningCohortWhichGetsNoSecondTry",
+        ),
+        BugOfACase(
+            "late-try-counted",
+            "KA10b",
+            "counted after the deadline",
+            "receiver",
+            "Receiver.ASecondTryPastTheDeadlineNeitherCountsNorTakesALayerAway",
+        ),
+        BugOfACase(
+            "slow-phone-played-again",
+            "KA10c",
+            "were played again",
+            "receiver",
+            "Receiver.APhoneThatIsSlowByItselfGetsNoSecondTryEvenIfItAlsoWaited",
         ),
         Bug(
             "overwritten-plan",
@@ -262,21 +301,20 @@ def show_caught(bugs: list[Bug], program: Path, home: Path) -> bool:
     home.mkdir(parents=True)
     all_caught = True
     for bug in bugs:
-        result = run(plant(bug, program, home / bug.name))
-        if result.findings and bug.caught_in(result):
-            example = result.findings["examples"].get(bug.objection, [""])[0]
-            print(f"caught {bug.name} by '{bug.objection}'. {example}", flush=True)
+        is_caught, found = bug.catch(plant(bug, program, home / bug.name), home / bug.name)
+        if is_caught:
+            print(f"caught {bug.name} by '{bug.objection}'. {found}", flush=True)
         else:
-            print(f"MISSED {bug.name}:\n{result.output}", flush=True)
+            print(f"MISSED {bug.name}:\n{found}", flush=True)
             all_caught = False
     return all_caught
 
 
-def plant(bug: Bug, program: Path, home: Path) -> Job:
+def plant(bug: Bug, program: Path, home: Path) -> Path:
     """Makes the programs with the bug in `home`. `program` must lie in its build directory."""
     copy_programs(program.parent, home)
     link_in(bug, program.parent, PROGRAMS, home)
-    return Job(bug.schedule, home / PROGRAMS[0], home / "trial")
+    return home / PROGRAMS[0]
 
 
 def copy_programs(build: Path, home: Path) -> None:

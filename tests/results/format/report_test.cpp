@@ -37,7 +37,7 @@ Batch eventful_batch() {
   batch.receiver_restarts = 2;
   batch.slowest_resume = 1;
   batch.retried = 64;
-  batch.backlog = 380ms;
+  batch.busy_for = 380ms;
   batch.cpu_time = 1234567ns;
   batch.decode_times.add(0ms, 3);
   batch.decode_times.add(900ms);

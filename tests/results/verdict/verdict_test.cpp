@@ -215,12 +215,12 @@ TEST_F(VerdictTest, AReceiverMayTakeTwoSegmentsToResumeButNotThree) {
 
 TEST_F(VerdictTest, SumsTheRetriesAndGivesTheLargestBacklog) {
   RunSettings settings = two_hosts();
-  settings.extra_head_start = 700ms;
+  settings.scenario.extra_head_start = 700ms;
   begin(settings);
   batch(0, 1).retried = 3;
-  batch(0, 1).backlog = 120ms;
+  batch(0, 1).busy_for = settings.scenario.start_of(1) + 120ms;
   batch(1, 2).retried = 2;
-  batch(1, 3).backlog = 45ms;
+  batch(1, 3).busy_for = 450ms;
   EXPECT_EQ(json()["retried"], 5);
   EXPECT_EQ(json()["largest_backlog_ms"], 120);
   EXPECT_EQ(json()["head_start_ms"], 700);

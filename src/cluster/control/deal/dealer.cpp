@@ -144,19 +144,31 @@ struct Room {
   std::optional<Shortage> refusal;  // Why there is none.
 };
 
-// On the receivers that so many `seats` on each host would have.
-Room room_on(const ClusterMachine& machine, const Scenario& scenario, Tenants tenants,
-             std::uint32_t seats, std::uint32_t receivers_per_host) {
-  if (machine.hosts.empty() || seats == 0) return {};
+// The nodes, with so many `seats` on each host.
+Tenants with_crowd(Tenants tenants, const Scenario& scenario, std::uint32_t seats,
+                   std::uint32_t receivers_per_host) {
   tenants.phones = std::min<std::uint64_t>(std::uint64_t{tenants.hosts} * seats, scenario.phones());
   tenants.receivers =
       std::min<std::uint64_t>(std::uint64_t{tenants.hosts} * receivers_per_host, tenants.phones);
+  return tenants;
+}
+
+Room room_on(const ClusterMachine& machine, const Scenario& scenario, const Tenants& tenants) {
+  if (tenants.phones == 0) return {};
   const auto& [cores, costs, processor] = machine.speed;
   if (const std::optional<Shortage> refusal = refuse_receivers(cores, scenario, costs, tenants))
     return {.refusal = at_machine_of(first_node_of(machine), *refusal)};
   const double phones = share_beside_restarts(machine, scenario) *
                         load_on(cores, scenario, costs, tenants).for_phones / costs.phone.cores;
   return {std::min(phones, 1e9) / tenants.hosts};
+}
+
+Duration extra_head_start_on(const ClusterMachine& machine, const Scenario& scenario,
+                             const Tenants& tenants) {
+  const auto& [cores, costs, processor] = machine.speed;
+  return extra_head_start_for(
+      scenario, load_on(cores, scenario, costs, tenants),
+      tenants.phones * costs.phone.cores / share_beside_restarts(machine, scenario));
 }
 
 }  // namespace
@@ -179,9 +191,11 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
   const std::uint32_t phones = scenario.phones();
   const std::vector<Tenants> nodes = nodes_on(machines, hosts, dealing.left_out);
   std::optional<Shortage> refusal;
+  const auto tenants_with = [&](std::size_t machine, std::uint32_t seats) {
+    return with_crowd(nodes[machine], scenario, seats, receivers_per_host);
+  };
   const auto room_with = [&](std::size_t machine, std::uint32_t seats) {
-    const Room room =
-        room_on(machines[machine], scenario, nodes[machine], seats, receivers_per_host);
+    const Room room = room_on(machines[machine], scenario, tenants_with(machine, seats));
     if (room.refusal) refusal = room.refusal;
     return room.for_each_host;
   };
@@ -208,6 +222,9 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
     for (const std::uint32_t host : machine.hosts) seats = std::max(seats, assignment.seats(host));
     if (const double each = room_with(index, seats); seats > each)
       fit = std::min(fit, each * phones / seats);
+    dealing.extra_head_start =
+        std::max(dealing.extra_head_start,
+                 extra_head_start_on(machine, scenario, tenants_with(index, seats)));
 
     if (const auto own = refuse_outright(machine, scenario, nodes[index])) {
       refusal = at_machine_of(first_node_of(machine), *own);

@@ -19,6 +19,7 @@ struct Dealing : Shortage {
   std::vector<std::uint32_t> sharing;
 
   std::uint32_t phones_that_fit = 0;
+  Duration extra_head_start{};  // The most that a machine needs.
 };
 
 // Of the cluster's `hosts`, those on none of the machines are left out. The others get equal shares

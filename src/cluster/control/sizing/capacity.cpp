@@ -31,6 +31,14 @@ constexpr double kHostSecondsPerByte = 6e-9;
 constexpr double kHostBytes = 10e6;
 constexpr double kSegmentsHeldByHost = 16;
 
+// A crowd is heavy if it fills this share of its room, unless its phones need next to no CPU. See
+// journal/decisions/stalled-cores.md.
+constexpr double kHeavyShare = 0.25;
+constexpr double kLeastHeavyCores = 0.05;
+// The backlog that a heavy crowd may have. The other half of the lead is left for a host's doubt of
+// the time, and for the feed's way.
+constexpr Duration kRoomForBacklog = kLead / 2;
+
 // etcd keeps 5,500 entries of its log in memory, and Go a quarter more as garbage.
 constexpr double kPlansHeldByStore = 7000;
 
@@ -121,6 +129,16 @@ Load load_on(double cores, const Scenario& scenario, const Costs& costs, const T
   load.waking = cores_to_wake(scenario, tenants.receivers, costs.receiver.block);
   load.for_phones = std::clamp(load.usable - load.waking, 0.0, tenants.receivers * kUsableShare);
   return load;
+}
+
+Duration extra_head_start_for(const Scenario& scenario, const Load& load, double phones_cores) {
+  const double room = std::min(load.usable, load.for_phones + load.waking);
+  if (phones_cores + load.waking <= kHeavyShare * room || phones_cores < kLeastHeavyCores)
+    return {};
+  // A deadline that is longer than a frame gives some of it already.
+  const SegmentTimes times = scenario.times();
+  const Duration given = times.time_allowed() + times.head_start() - times.frame_length();
+  return std::max(kRoomForBacklog - given, Duration::zero());
 }
 
 std::optional<Shortage> refuse_nodes(double cores, const Scenario& scenario, const Costs& costs,

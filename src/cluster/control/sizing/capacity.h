@@ -47,6 +47,10 @@ struct Load {
 
 Load load_on(double cores, const Scenario& scenario, const Costs& costs, const Tenants& tenants);
 
+// For a machine whose phones need so many cores: see Scenario::extra_head_start. A light crowd
+// makes up for a stall within its frame, and gets none.
+Duration extra_head_start_for(const Scenario& scenario, const Load& load, double phones_cores);
+
 // Why the nodes could not keep time even with no phones.
 std::optional<Shortage> refuse_nodes(double cores, const Scenario& scenario, const Costs& costs,
                                      const Tenants& tenants);

@@ -142,6 +142,7 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
                     .cores_for_restarts = for_restarts};
   const Load load = load_on(machine.cores, scenario, costs, all);
   sizing.cpu_split = split_for(machine, scenario, costs, sizing.hosts, load, needed);
+  sizing.extra_head_start = extra_head_start_for(scenario, load, needed);
 
   const std::string hint =
       needed + load.waking > load.usable

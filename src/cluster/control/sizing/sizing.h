@@ -26,6 +26,7 @@ struct Sizing : Shortage {
   // With slack, for these hosts and receivers. 0 when the processes alone are too many.
   std::uint32_t phones_that_fit = 0;
   CpuSplit cpu_split;
+  Duration extra_head_start{};
 };
 
 // Keeps what the user chose, and fills in the rest. The first measures the costs here.

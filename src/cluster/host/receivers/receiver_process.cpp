@@ -123,6 +123,8 @@ Duration ReceiverProcess::enter_outcomes(Batch& batch, const Turn& turn) const {
   // A process that broke by itself may have written anything first.
   const bool failed = failed_.touch(turn.begins, turn.ends);
   const Absence absence = failed ? Absence::kPresent : absence_in(turn);
+  const Duration head_start =
+      scenario_.start_of(turn.segment + 1) - scenario_.times().opening(turn.segment);
   Duration longest{};
   for (std::uint32_t place = 0, phones = share_.phones(); place < phones; ++place) {
     PhoneResult result = failed ? PhoneResult{{.cause = Cause::kFailed}}
@@ -130,7 +132,9 @@ Duration ReceiverProcess::enter_outcomes(Batch& batch, const Turn& turn) const {
     result.outcome.absent = absence;
     batch.outcomes[share_.seat_at(place)] = result.outcome;
     if (failed) batch.crashed_seats.add(Range::only(share_.seat_at(place)));
+    if (result.was_retried) ++batch.retried;
     if (result.outcome.layer == 0) continue;
+    batch.busy_for = std::max(batch.busy_for, head_start + result.decode_time);
     longest = std::max(longest, result.decode_time);
     batch.decode_times.add(result.decode_time);
     batch.latencies.add(result.latency);

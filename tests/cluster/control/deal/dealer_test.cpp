@@ -63,6 +63,15 @@ TEST_F(Dealer, LetsNoRareSlowMachineSpeakForItsProcessor) {
   EXPECT_NEAR(1.0 * dealt.seats(19) / dealt.seats(18), 0.5, 0.03);
 }
 
+TEST_F(Dealer, GivesAnExtraHeadStartIfAnyMachineHasAHeavyShare) {
+  add_machines(1, 1, 10'000);
+  add_machines(4, 4, 20'000);
+  deal(5'000);
+  EXPECT_EQ(dealing.extra_head_start, 0s);
+  deal(15'000);
+  EXPECT_EQ(dealing.extra_head_start, 1s);
+}
+
 TEST_F(Dealer, DealsALightCrowdEvenly) {
   add_machines(5, 1, 10'000);
   add_machines(5, 4, 20'000);

@@ -36,6 +36,22 @@ TEST(Sizing, UsesFewProcessesForALightLoadAndNearlyOneACoreForAHeavyOne) {
   EXPECT_GE(heavy.phones_that_fit, 1'000'000);
 }
 
+TEST(Sizing, GivesOnlyAHeavyCrowdASecondForItsBacklog) {
+  const auto extra = [](double cores, std::uint32_t phones, std::uint32_t deadline_ms = 1000) {
+    Scenario scenario = crowd_of(phones);
+    scenario.deadline_ms = deadline_ms;
+    return size_for({cores, kPlentyOfMemory}, scenario, {phone_of(20us)}, {}).extra_head_start;
+  };
+  EXPECT_EQ(extra(32, 200'000), 0s);
+  EXPECT_EQ(extra(32, 400'000), 1s);
+  EXPECT_EQ(extra(32, 400'000, 200), 1s);
+  EXPECT_EQ(extra(32, 400'000, 1300), 700ms);
+  EXPECT_EQ(extra(32, 400'000, 5000), 0s);
+  // The nodes leave no room here.
+  EXPECT_EQ(extra(0.3, 400), 0s);
+  EXPECT_EQ(extra(0.3, 40'000), 1s);
+}
+
 TEST(Sizing, LeavesNoCoreOfASmallMachineWithoutAReceiver) {
   const Sizing sizing = size_for({3, kPlentyOfMemory}, crowd_of(100'000), {phone_of(20us)}, {});
   EXPECT_EQ(sizing.hosts * sizing.receivers_per_host, 4);

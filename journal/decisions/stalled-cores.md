@@ -1,0 +1,1 @@
+# A stalled core costs nothing
