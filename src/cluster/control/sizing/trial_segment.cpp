@@ -11,13 +11,16 @@
 namespace layercast::inline control {
 namespace {
 
+// So no phone is played again. A trial has no deadline that would end that on a busy machine.
+ThreadUsage no_usage() { return {}; }
+
 struct TrialReceiver {
   TrialReceiver(const RunSettings& settings, std::uint32_t host, ByteView ring_memory)
       : share{settings.assignment(), host % settings.hosts},
         ring(ring_memory),
         results(ResultTable::bytes_for(settings)),
         table(results, settings),
-        player(settings, share, ring, table) {}
+        player(settings, share, ring, table, {.usage = no_usage}) {}
 
   void play(std::uint32_t segment) {
     for (Pass pass = player.begin(segment); !pass.is_over();) player.play_cohort(pass);
