@@ -20,6 +20,7 @@ target_sources(planner_survey PRIVATE
 target_include_directories(planner_survey PRIVATE ../tests)
 layercast_bench(synthetic_run layercast::results layercast::planner CLI11::CLI11)
 layercast_bench(stock_cluster layercast::store layercast::planner CLI11::CLI11)
+layercast_bench(batch_times layercast::results CLI11::CLI11)
 
 layercast_bench(collector_bench layercast::collector CLI11::CLI11)
 target_include_directories(collector_bench PRIVATE ../tests)
