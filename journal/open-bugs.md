@@ -25,12 +25,10 @@ Testers saw most of these once, or only read them. None has been traced. The [la
   One had such rows before the restore, on hosts that outlived the back end by 3 s. That is the rule for decodes that no reading confirms.
 - A start that is held up between two pauses, or several times before one, may count for too little. The file of V410 says how.
 - With segments of 200 ms on one core, hosts that restarted into pauses of 0.7 s, their own or their parents', made 2 runs of 6 `broken`. One was before the fix of V410, and its log suggests a wait for the parents that did not count as one.
-- A start that hangs for 6 s before the node's first log line counts as `down`, and not as slow.
 - With segments of 0.25 s or less and a busy back end, `paused` runs on for up to 0.8 s past the waking.
 - A run that was replaced under 0.5.0 or 0.6.0 blames hosts for segments that never aired.
 - Layered AV1 with a packet for each layer is imported on one core, where its pieces pass their check, and refused on more. So the test of that refusal needs two cores.
 - The operator and both towers froze with their clocks, and a host was killed 2.5 s after the thaw. In 3 of 14 runs, it had sure `feed` misses to the run's end. It did so before the fix of V356 too.
-- A host's boot clock was made to leap 3 s ahead with no pause, and the host crashed 0.3 s later. Its gap read `paused`, and the run `kept`, in 4 runs of 4.
 - A hanging disk takes up to 13 s to show in `status`.
 - With costly codes on busy cores, `run --cluster` gave no answer in 120 s. A small scenario with bursts on top of fading at 30 Hz took 333 s to plan.
 - Under systemd, `DynamicUser` may remove the word of failed starts from `/dev/shm`.

@@ -131,6 +131,21 @@ def test_a_cut_frame_is_noticed_after_a_copy_into_mp4():
     conclude("cut short" in done.stderr, f"status {done.returncode} for a cut last frame")
 
 
+@case("Z801")
+def test_a_cut_frame_of_ffv1_is_noticed_after_a_copy():
+    ffmpeg("-f lavfi -i testsrc2=s=128x64:r=10:d=3 -c:v ffv1 -g 1 a.nut")
+    whole = (TMP / "a.nut").read_bytes()
+    (TMP / "a.nut").write_bytes(whole if CONTROL else whole[: len(whole) * 17 // 20])
+    ffmpeg("-i a.nut -c copy a.mkv")
+    done = call("import", "a.mkv", "--out=v")
+    if done.returncode == 2 and "cut short" in done.stderr:
+        conclude(not CONTROL, "it is called cut")
+    need(done.returncode == 0, done.stderr)
+    true = ffmpeg("-f lavfi -i testsrc2=s=128x64:r=10:d=3 -f rawvideo -")
+    is_true = true.startswith(ffmpeg("-i a.mkv -f rawvideo -"))
+    conclude(is_true, f"it is imported, with {'true pictures' if is_true else 'a made-up one'}")
+
+
 @case("V88")
 def test_a_long_frame_does_not_put_renditions_out_of_step():
     """A screen's recording has no frames from 1.1 s to 2.8 s. A plain transcode fills that gap."""
