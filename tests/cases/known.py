@@ -42,6 +42,8 @@ OPEN = {
 
 # Bugs that were found twice: the later ID, and the first.
 FOUND_AGAIN = {
+    "KA10b": "KA10",
+    "KA10c": "KA10",
     "B6b": "B6",
     "O51b": "O51",
     "KA37b": "KA37",
