@@ -63,6 +63,7 @@ void HostClocks::note_freeze(Batch& batch) const {
   if (ahead != sealed_ahead_.end() && ahead->second.contains(batch.segment) &&
       claims_a_pause(batch)) {
     std::ranges::fill(batch.outcomes, Outcome{0, Cause::kFailed});
+    batch.stands_for_a_gap = true;
     batch.excuse = Excuse::kNone;
     batch.decode_times = batch.latencies = {};
     return;

@@ -179,5 +179,19 @@ TEST(Precedence, AnUnconfirmedDecodeUndoesNoConfirmedOneAndIsNotExcusedIfItFellS
               testing::ElementsAre(kPausedLater, kInDoubt, kBothLayers, kInDoubt));
 }
 
+// Z100.
+TEST(Precedence, APauseThatBecomesACrashsGapUndoesNoDecode) {
+  const RunSettings settings = two_hosts();
+  Batch ahead{.incarnation = 1,
+              .outcomes = std::vector(kSeats, Outcome{0, Cause::kMissed, Absence::kPaused})};
+  const std::vector records{
+      Incarnation{.mark = Incarnation::Mark{.of = 1, .sealed_ahead = {0, 1}}}};
+  HostClocks(settings, {}, records).note_freeze(ahead);
+  ASSERT_EQ(ahead.outcomes.front(), (Outcome{0, Cause::kFailed}));
+  const Batch sure{.incarnation = 2, .outcomes = std::vector(kSeats, kBothLayers)};
+  EXPECT_EQ(merge(settings, 0, {ahead, sure}, std::vector<Gaps>(2), {}).hosts.front().seats,
+            sure.outcomes);
+}
+
 }  // namespace
 }  // namespace layercast
