@@ -60,3 +60,15 @@ It needs 8 cores to stay within 30 s more. The store took 5.8 MB.
 
 In a real run, 40,000 phones had two cores, and a quarter of them were down for 32 of 45 segments. The rounds decoded in idle time, and no
 phone missed a deadline. The slowest thousandth decoded 600 ms after the segment's end, against 584 ms in a calm run.
+
+### Where it falls short
+
+At 084e8ae8, 5,000,000 phones ran on 48 rented hosts, of which 16 were destroyed after 25 s of 60. **The verdict came 283 s after the last deadline.**
+It decoded 60.5 million outcomes on the operator's 8 cores, at 220,000 a second.
+
+- The cause is capacity. A replay costs what the phone would have cost its host, and the lost hosts had 80 cores. No schedule on 8 cores keeps up.
+- The rounds on air saved nothing. The first after the trouble only notes what has arrived. The second had 2 threads for some 18 million outcomes, and
+  a round stores its work only after each 4 million, so it was stopped with none stored. At best those 25 s would have done 2% of the whole.
+
+So the verdict is prompt only while a quarter of the operator's cores could play the absent phones in real time: about 28,000 to 50,000 for each such core.
+The cure is fewer absences, which stand-ins bring, or replays on the hosts that are left. A sample would be quick, but `kept` would then rest on an estimate.
