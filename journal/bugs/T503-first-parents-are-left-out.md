@@ -27,3 +27,21 @@ At most two more handshakes for a starting host below the first tier. A dial is 
 ## Test
 
 `tests/cases`, case T503.
+
+## What remains
+
+The first script later failed once in four runs on a busy machine, so we measured it again. Ten hosts of a pool of 200 shared two cores with the back end, segments lasted 100 ms, and the run was forced.
+One host restarted 12 times, half of them beside a busy loop.
+
+| | |
+|---|---|
+| From the command to the instant from which the host counts | 19 to 47 ms |
+| Its own delay from then on | 171 to 409 ms, all of which it counted |
+| Restarts that sat out over two segments | 6 |
+| Those of them that it counted as two | 1, with 33 and 185 ms |
+
+So no wait is excused wrongly any more, and both runs were `broken`. What hides a third segment is the time to load the program, which [B63](B63-start-dated-late.md) leaves as `down`.
+It matters only if the rest of the start comes within that time of the limit.
+
+No fix was tried. The kernel's count of the thread's time on a CPU and in a run queue would date the load without any pause in it. But it includes the work of a wrapper that ends in `exec`,
+so it is sound only under our own supervisor, and the sizing of restarts would have to allow for it.

@@ -28,3 +28,17 @@ A host that is killed later in those seconds is logged by the new time, although
 ## Test
 
 Case V356, and `OrderClockTest`. The case's kill was moved from 9 s to 12 s: the hosts seal up to segment 8 before they go back, so a second's delay could have left it no `down` to compare with.
+
+## The `feed` misses after such a thaw
+
+A tester killed a host 2.5 s after the thaw, and in 3 runs of 14 it had sure `feed` misses to the run's end. We ran that five times, with 17 segments and the kill at 2 to 3 s, and it showed once.
+
+The hosts keep their own time until the keepers have insisted for 4 s. In four runs the new process took the keepers' time, and lost nothing more. In the fifth it took the old time,
+which by our reading came from the other host. The keepers then had to insist to it for 4 s of its own, so it missed segments 9 to 12, and was right from 13 on. A shorter run ends within that.
+
+Those phones did miss, and all five runs were `broken` by the freeze itself, so no verdict is flattered. We left it, since both cures are worse:
+
+| Not built | Against |
+|---|---|
+| A new process gives way at once to keepers that are behind it | That is how it begins in the past beside a tower that has just thawed, as in [V355](V355-host-begins-in-the-past.md). |
+| Misses are in doubt while the keepers dispute the clock | The other host's misses, which the freeze did cause, would be in doubt too. |

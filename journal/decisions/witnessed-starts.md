@@ -38,6 +38,8 @@ The word is stored while the start is still stuck, so nothing that befalls the h
 - The word counts only where the host has no batch. So a second process of the same name cannot blame a sound one, and two failures with a working spell between them are not added up.
 - A tower makes at most four marks in a segment for each host, and 64 in a run. A host can blame only itself.
 
+The watch ends once the host is ready. So a kill still hides a hang in the middle of a run: see [Z402](../bugs/Z402-kill-hides-a-hang.md).
+
 ## What we kept
 
 The towers' word could replace the word of failed starts altogether. We kept that, since it is exact for short segments, and works in a signal handler and for a process that can open no socket.
