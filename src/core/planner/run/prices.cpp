@@ -80,7 +80,9 @@ Forecast settle(Policy& policy, bool only_to_tell) {
       policy.terms = tried.terms;
     }
     if (only_to_tell && (forecast.ratio <= 1 || priced > 1 + 2 * close)) return forecast;
-    if (policy.has_own_packets || policy.goal == Goal::kEqualOverhead) break;
+    // No price moves these plans, and a best effort for the targets has none.
+    if (policy.has_own_packets || policy.goal == Goal::kEqualOverhead || tried.cost_at_aims() == 0)
+      break;
 
     double cost = 0;
     for (std::size_t binding = 0; binding < failures.size(); ++binding) {
