@@ -77,3 +77,36 @@ We had guessed that the store's would be the worst. `HostRunTest` now has the [t
 
 A stall can still fail a case of `tests/cases` that demands a kept promise. We did not count how many do. Their programs share the machine's clock, and we found no
 cure but to run them again or to excuse misses, which would make them weaker.
+
+## One queue
+
+At 491e7f72 CI took 37 to 39 minutes, and the goal was 30. These changes cannot disturb a fault test, so they came first.
+
+| Change | Gain by itself |
+|---|---|
+| Tell CTest of 31 cores and not 32 | One core is kept spare, so CTest always believed that it could start one more test, and tried every waiting one whenever a test ended. 3,000 tests of 0.1 s took 35 s, and take 17. |
+| `make test` and the checks in one queue | One tail less. Not timed alone. All 31 cores are now held until the end. |
+| A test with no clock has one core fewer, and shares the spare one | Not timed alone. The four longest audits hold three cores and use 2.9 to 3.2, where they held four. |
+| QEMU emulates a Cortex-A72 | 11% of the emulation, as above |
+| CI installs ccache | Nothing on a new machine. Four builds with a partly filled cache took 306 s, and with a full one 58 s. clang-tidy took 173 s, and takes 6. |
+
+With full caches, 084e8ae8 took 34.6 minutes on 32 Intel vCPUs, with 28 more fault tests than 491e7f72. A new machine needs at least 7 minutes more.
+**So the goal is missed by 5 minutes, or by 12 and more.** The earlier figures are from other machines, and we did not run 491e7f72 on this one.
+
+| Stage | Seconds | Core-seconds held | Used |
+|---|---|---|---|
+| Builds | 58 | | |
+| Tests and checks | 624 | 19,100 | 13,800 |
+| Fault tests | 1,393 | 36,800 | 7,100 |
+
+The fault tests use a fifth of what they hold, so only their sharing of cores can close the gap. That waits for evidence that they stay steady now that a cohort is played again after a stall.
+
+These were not built:
+
+| Idea | Why not |
+|---|---|
+| Two slots to a core, of which a test with no clock takes one | CTest may give a test both slots of one core, which would leave its threads untested. |
+| A phase of its own for tests with no clock, with overlapping cores | Some cases limit a command's time, and the longest audit would outlast the phase. |
+| Precompiled headers | They saved 20% on 20 files, which is about a minute of a first build. But clang-tidy cannot read GCC's, and ccache takes them only with looser checks. |
+| Notes of passed tests, by program and input | The core changed in 14 of 18 recent periods of 90 minutes, so few would hit. |
+| A second machine | It would give about 20 minutes, but CI has one. |
