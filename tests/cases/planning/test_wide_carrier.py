@@ -1,0 +1,53 @@
+"""Plans for seats' SINR on a wide carrier."""
+
+import numpy as np
+
+from cases.harness.case import EXAMPLES, conclude, need
+from cases.harness.claims import at_least, layercast
+from cases.marks import case
+from cases.planning.scenarios import LTE, group, scenario
+
+# TDL-B100 of 3GPP TS 38.101-4.
+DELAYS_NS = [0, 10, 20, 30, 35, 45, 55, 120, 170, 245, 330, 480]
+POWERS_DB = [0, -2.2, -0.6, -0.6, -0.3, -1.2, -5.9, -2.2, -0.8, -6.3, -7.5, -7.1]
+WORST_SEAT_DB = 9.6
+# The SINR for 10% BLER, and the code rate.
+MODES = {"mcs-4": (2.54, 0.355), "mcs-9": (7.43, 0.784)}
+
+
+def share_heard(mode: str) -> float:
+    """By exponential effective SINR mapping over 9 MHz, on one antenna."""
+    threshold_db, code_rate = MODES[mode]
+    powers = 10 ** (np.array(POWERS_DB) / 10)
+    turns = np.outer(DELAYS_NS, np.linspace(0, 9, 25)) / 1000
+    response = np.sqrt(powers / powers.sum() / 2)[:, None] * np.exp(-2j * np.pi * turns)
+    taps = np.random.default_rng(1).standard_normal((20_000, 2 * len(powers))).view(complex)
+    sinr = abs(taps @ response) ** 2 * 10 ** ((WORST_SEAT_DB - threshold_db) / 10)
+    beta = 1 / (-1.26 * np.log(1 - code_rate))
+    effective = -beta * np.log(np.exp(-sinr / beta).mean(1))
+    return float(np.mean(effective > 10 ** (-0.26 / 10)))
+
+
+@case("Y17")
+def test_a_plan_that_names_no_profile_holds_under_tdl_b100() -> None:
+    """It must hold at least if the slots fade apart, which is kinder than any memory."""
+    stadium = EXAMPLES / "lte-stadium.toml", "group.stands.fading.doppler_hz=10"
+    budget = layercast("plan", *stadium)["min_budget"]
+    base = layercast("plan", *stadium, f"budget={budget}")["layers"][0]
+    failure = 1 - at_least(base["source_packets"], base["packets"], share_heard(base["mode"]))
+    conclude(failure <= 0.006, f"{failure:.1%} fail in {budget} slots of {base['mode']}, for 0.5%")
+
+
+@case("Z600")
+def test_a_further_layer_is_sent_where_it_just_fits_under_drift() -> None:
+    seats = {"sinr_db": [10, 30], "fading": {"doppler_hz": 2}, "drift_db": 3}
+    file = scenario(
+        carrier=LTE | {"mcs": [4, 14]},
+        video={"layer_kbps": [300, 1000]},
+        coding={"mode": ["mcs-4", "mcs-14"]},
+        group=[group("stands", 2000, **seats)],
+    )
+    plan = layercast("plan", file)
+    spare, top = plan["budget"] - plan["min_budget"], plan["layers"][1]
+    need(spare >= top["source_packets"], "the second layer does not fit")
+    conclude(top["packets"] > 0, f"{spare} slots are spare, and layer 2 gets {top['packets']}")
