@@ -26,16 +26,16 @@ They follow a packet from its plan to the verdict.
 | [Tables](decisions/tables.md) | Reading only what the user named, and the recipes for recording a trace |
 | [The shuffled code](decisions/shuffled-code.md) | Sparse rows whose odds depend only on a count: the prototype, the proof and its traps |
 | [Its decoder](decisions/shuffled-decoder.md) | A complete solver, what tuning gained and did not, and the roofline |
-| [Kernels](decisions/kernels.md) | How packets are multiplied and hashed on each instruction set |
+| [The checksum](decisions/checksum.md) | A hash with a proved bound: its proof, its roofline and its rivals |
 | [Cohorts](decisions/cohorts.md) | Spreading the phones' work over the segment |
-| [Sizing](decisions/run-sizing.md) | How many phones a machine can carry |
+| [Stalled cores](decisions/stalled-cores.md) | Playing a cohort again, the evidence for it, and the head start |
 | [The lead](decisions/lead.md) | Sending the feed ahead of the air, towers' reports, and why datagrams stay |
 | [Datagrams](decisions/datagrams.md) | Whether the stream travels by TCP, SRT or our own datagrams |
 | [Ledgers](decisions/store-ledgers.md) | Recovering the store from our own records, and not from etcd's files |
 | [Collectors](decisions/collectors.md) | One protocol for all links that carry reports |
 | [Run time](decisions/run-time.md) | How nodes agree on the time without a wall clock |
 | [Confirmed deadlines](decisions/confirmed-deadlines.md) | Why a layer counts only once somebody has confirmed the host's clock |
-| [Absence, and doubt](decisions/doubt.md) | One set of rules for absence, and when the verdict cannot tell |
+| [Replay](decisions/replay.md) | Why `kept` needs the absent outcomes decoded afterwards, and what that costs |
 | [Checker](decisions/checker.md) | How the promises are checked from outside, and what that found |
 
 ## Other decisions
@@ -118,11 +118,23 @@ They follow a packet from its plan to the verdict.
 | [Quick planted bugs](decisions/quick-planted-bugs.md) | A unit test that each planted bug must fail |
 | [The manual](decisions/manual.md) | What it leaves out, and how tests read it |
 | [Build](decisions/build.md) | How the build and the CI fit two cores |
+| [Kernels](decisions/kernels.md) | How packets are multiplied and hashed on each instruction set |
+| [Absence, and doubt](decisions/doubt.md) | One set of rules for absence, and when the verdict cannot tell |
+| [Sizing](decisions/run-sizing.md) | How many phones a machine can carry |
+| [Code types](decisions/code-types.md) | Each code as a type, and headers with a version of their own |
+| [Kinds of loss](decisions/channel-interface.md) | The planner's channels behind one interface |
+| [Bearers for the budget](decisions/bearers-for-the-budget.md) | How fixed bearers are chosen for the user's budget |
+| [Rows that are no readings](decisions/rows-that-are-no-readings.md) | Judging a column by how it behaves |
+| [Precedence](decisions/precedence.md) | Which outcome counts if a phone is reported twice |
+| [Witnessed starts](decisions/witnessed-starts.md) | How the towers date a host's start that is stuck or fails |
+| [Handshakes](decisions/handshakes.md) | Why hosts seek no spares while the towers are down, and what TLS resumption would gain |
+| [Adding hosts](decisions/adding-hosts.md) | Why nodes accept any certified host |
 
 ## Measurements
 
 | Page | About |
 |---|---|
+| [Where the time goes](measurements/where-time-goes.md) | Five million phones on 240 cores, beside the hardware's limit |
 | [Baseline](measurements/baseline.md) | The version that later ones are measured against |
 | [Costs since 0.6.0](measurements/costs-0.7.md) | What the fixes cost in time, slots and crowds |
 | [Operating 0.5.0](measurements/operating.md) | What an operator met, with figures for many hosts and a long run |

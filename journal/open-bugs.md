@@ -7,11 +7,16 @@ each first. Where a fix left something over, the end of its file says what.
 
 - [KA9](bugs/KA9-whole-match-failed-isolation.md): In a whole match, hosts that nothing struck missed outcomes
 
+## A late verdict
+
+- [Z101](bugs/Z101-replays-delay-a-large-verdict.md): Replays run on the operator's cores alone, so a large crowd that loses many hosts waits minutes for its verdict
+
 ## Left over from fixes
 
 - [V355](bugs/V355-host-begins-in-the-past.md),
   [V414](bugs/V414-kill-before-the-correction.md),
   [V268](bugs/V268-even-fades-slow-a-refusal.md)
+- T503: The 20 to 50 ms that the program takes to load are not counted. With segments of 100 ms, a host can sit out three and count two.
 
 ## Shown only with an earlier release's program
 
@@ -28,7 +33,8 @@ Testers saw most of these once, or only read them. None has been traced. The [la
 - With segments of 0.25 s or less and a busy back end, `paused` runs on for up to 0.8 s past the waking.
 - A run that was replaced under 0.5.0 or 0.6.0 blames hosts for segments that never aired.
 - Layered AV1 with a packet for each layer is imported on one core, where its pieces pass their check, and refused on more. So the test of that refusal needs two cores.
-- The operator and both towers froze with their clocks, and a host was killed 2.5 s after the thaw. In 3 of 14 runs, it had sure `feed` misses to the run's end. It did so before the fix of V356 too.
+- On 57 machines, all hosts' acknowledgements now and then took 300 to 420 ms at once, [which 0.7.0's did not](measurements/where-time-goes.md#the-hard-cases-that-it-found).
+- With both towers killed and then Ctrl-C, the `in_doubt` misses were charged to "No known fault".
 - A hanging disk takes up to 13 s to show in `status`.
 - With costly codes on busy cores, `run --cluster` gave no answer in 120 s. A small scenario with bursts on top of fading at 30 Hz took 333 s to plan.
 - Under systemd, `DynamicUser` may remove the word of failed starts from `/dev/shm`.

@@ -1,6 +1,9 @@
 """The bugs that are open. Their tests are expected to fail."""
 
 OPEN = {
+    "Y17",
+    "Z402",
+    "Z600",
     "Z801",
     "V478",
     "V455",

@@ -1,0 +1,17 @@
+# Z101: Replays delay the verdict of a large crowd that loses many hosts
+
+Status: open, with no case
+Found by: a model's [trial on 57 machines](../measurements/where-time-goes.md), at 084e8ae8.
+
+## How it shows
+
+Of 48 hosts with 5,000,000 phones, 16 were destroyed after 25 segments of 60. The verdict came 282 s after the last deadline. Without the loss it takes 6 s.
+
+## Cause
+
+The operator's 8 cores replayed the 60 million outcomes of 80. The rounds that it began on air had stored nothing when the run ended.
+
+## Why it is open
+
+[Replay](../decisions/replay.md) has the options. Other hosts that stand in for the lost ones would leave only two segments to replay.
+It has no case, since it is a matter of speed and needs that crowd.
