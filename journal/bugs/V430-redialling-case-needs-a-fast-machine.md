@@ -30,6 +30,9 @@ These are single runs on six cores. The old limit is a fiftieth of `off_air`. Th
 
 We did not derive the hosts from a measurement. `run` prices a host by constants, so it has no figure of the machine's speed for them.
 
+Since [V300's fix](../decisions/handshakes.md), hosts try one spare in place of six while the towers are dead. In alternating runs, 0.7.0 missed 0 and 320 outcomes, and 40 and 0 with
+a process that took 30% of each core. The new program missed none in all four. But 0.7.0 stayed far below the limit that day, so these runs do not show that the case now passes on a slow machine.
+
 ## What is left
 
 The case can fail on a machine that is about 30% slower than this one. On a much faster one no host would starve, and it could not see its bug.

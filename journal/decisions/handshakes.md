@@ -53,6 +53,10 @@ The share of outcomes that case V300 missed, in alternating runs on two cores:
 | With the retry of stalled cohorts | 13.2; 0; 0; 13.0 |
 | With the retry, and a first version of this rule | 0; 0; 0; 0 |
 
+The finished rule, with the retry, missed nothing in four more runs.
+By itself, on top of 0.7.0, it missed 0%, 0%, 2.1% and 0%, where 0.7.0 in turn missed 42%, 12.8%, 0% and 0%. So neither change is a whole cure alone.
+We did not trace that 2.1%. The first tier still shakes hands anew with both towers when they wake.
+
 That first version waited half a beat for the towers' machines. The model showed that this still left 16 dials, so it now waits for a whole one.
 
 ## What it costs

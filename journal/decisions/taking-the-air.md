@@ -22,6 +22,7 @@ Only the last was built. The others were weighed by reading.
 ## Details that mattered
 
 - A trial must not break the run that it protects. A host times 16 receivers first, and starts no more for a crowd that will be refused.
+  That was not enough: see [Y14](../bugs/Y14-a-refused-run-breaks-the-run-on-air.md). The first option above was later built too, as [`--replace`](../bugs/Y16-a-second-run-ends-the-match.md).
 - It must not refuse a sound run either. A host starts only as many more as the new run has beyond the old one, since the old ones
   will be gone. Once a crowd has passed, it is not judged again: a second measurement could refuse it after the air was taken.
 - The old run's faults may be all that hinders the new one ([B6](../bugs/B6-faults-keep-the-next-run-out.md)). Supervisors now say which nodes
