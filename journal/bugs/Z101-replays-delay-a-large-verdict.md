@@ -9,7 +9,7 @@ Of 48 hosts with 5,000,000 phones, 16 were destroyed after 25 segments of 60. Th
 
 ## Cause
 
-The operator's 8 cores replayed the 60 million outcomes of 80. The rounds that it began on air had stored nothing when the run ended.
+The operator's 8 cores replayed the 60 million outcomes of the 80 lost cores. The rounds that it began on air had stored nothing when the run ended.
 
 ## Why it is open
 
