@@ -1,6 +1,6 @@
 # KA10: With no fault, accepted crowds can miss deadlines
 
-Status: open
+Status: fixed
 Found by: a model's reading of the journal and the manual of c1d3c1c7.
 
 ## How it showed
@@ -18,12 +18,12 @@ Of [twenty generated runs](../decisions/admission.md#twenty-runs-at-the-limit) a
 
 ## Fix
 
-None yet. Playing a cohort again would give its phones a second try, and counting the margin in CPU time would weaken the promise.
+[The retry and the extra head start](../decisions/stalled-cores.md). A cohort that lost its core is played again, and a dear segment may run a second into the next.
 
 ## Cost
 
-None.
+Three system calls for each cohort. A brief pause can leave a cohort of a heavy crowd in doubt.
 
 ## Test
 
-Case KA10, which is expected to fail.
+Case KA10. Cases KA10b and KA10c check that no late try counts, and that a slow phone gets no second one. Each catches a planted bug.

@@ -1,6 +1,6 @@
 # V63: On a cluster whose hosts share cores with the back end, its restarts cost outcomes
 
-Status: open
+Status: fixed
 Found by: an independent tester, a model.
 
 ## How it showed
@@ -11,7 +11,11 @@ Three hosts shared two cores with the back end, with segments of 200 ms, a deadl
 
 By reading, a starting node outranks the receivers on its core, as in [S321](S321-a-short-cut-piles-waves-up.md). A local run moves its nodes to cores of their own, and `run --cluster` cannot.
 
-## What was tried
+## Fix
+
+[The retry and the extra head start](../decisions/stalled-cores.md). A starting node still takes the core, and the phones make up for it.
+
+## What was tried before
 
 | Design | Missed in each run of the case, % |
 |---|---|
@@ -20,7 +24,7 @@ By reading, a starting node outranks the receivers on its core, as in [S321](S32
 | That, and [a restarted node keeps to those cores](../patches/pinned-restarts.patch) | 0; 0.2; 0.5; 0; 0 |
 
 Neither cures it. By reading, the peers that link up with the new process still run anywhere. The patch also leaves a restarted tower a third of its machine for good, so it lost.
-To hold every node to its side would override the cores that a cluster's owner gave it. Give the back end cores of its own.
+To hold every node to its side would override the cores that a cluster's owner gave it.
 
 ## Cost
 
@@ -28,4 +32,4 @@ Such a machine carries up to half fewer phones, and only if the scenario restart
 
 ## Test
 
-Case V63, which is expected to fail. `Dealer.LeavesRoomOnlyWhereTheScenarioRestartsTheBackEnd` checks what was kept.
+Case V63. `Dealer.LeavesRoomOnlyWhereTheScenarioRestartsTheBackEnd` checks what was kept.

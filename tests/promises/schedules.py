@@ -345,7 +345,11 @@ SCHEDULES = {
     ),
     # With the time from its relay alone, a host would be in doubt by more than the deadline.
     "far_from_the_towers": Schedule(
-        25, [], must_not_see=CHANGES, options=NO_HEAD_START, conditions=Conditions(delay_ms=55)
+        25,
+        [],
+        must_not_see=[*CHANGES, EXTRA_HEAD_START],
+        options=NO_HEAD_START,
+        conditions=Conditions(delay_ms=55),
     ),
     "kestrel_arena": Schedule(
         10,
