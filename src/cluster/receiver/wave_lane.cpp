@@ -24,6 +24,11 @@ std::uint32_t those_before(std::uint32_t segment) {
   return std::rotl(0xffff0000U, static_cast<int>(segment % 32));
 }
 
+// With more open at once, two receivers could each take the other's for the earlier.
+bool bits_order_all_open_segments(const SegmentTimes& times) {
+  return times.deadline(0) - times.opening(0) < 14 * times.frame_length();
+}
+
 // False only if another process is in the way. Without locks, phones are played all the same.
 bool lock(const Descriptor& file, int type, std::int64_t first_byte, std::int64_t bytes) {
   const struct flock range {
@@ -49,7 +54,8 @@ WaveLane::WaveLane(Descriptor lanes, std::uint32_t number, const SegmentTimes& t
       number_(number),
       patience_((times.deadline(0) - times.opening(0)) / 16),
       booking_(std::min(times.margin(), patience_)),
-      longest_stay_(wave_length(times, waves) + patience_) {}
+      longest_stay_(wave_length(times, waves) + patience_),
+      keeps_order_(bits_order_all_open_segments(times)) {}
 
 bool WaveLane::enter(std::uint32_t segment, Instant now) {
   const bool moves_on = std::exchange(segment_, segment).value_or(segment) != segment;
@@ -60,7 +66,9 @@ bool WaveLane::enter(std::uint32_t segment, Instant now) {
   }
   // Or the one that it calls would find the lane taken.
   if (moves_on) cancel_booking();
-  is_inside_ = !(moves_on && call_one_of(those_before(segment))) &&
+  // Whoever was called, or comes by, may have a later segment than one that still waits.
+  const bool gives_way = moves_on || (keeps_order_ && !is_inside_);
+  is_inside_ = !(gives_way && call_one_of(those_before(segment))) &&
                book(now, is_on_shoulder_ ? now + booking_ : std::min(now + booking_, stay_ends_));
   if (is_inside_) stay_ends_ = std::min(stay_ends_, now + longest_stay_);
   return is_inside_;
@@ -70,7 +78,7 @@ void WaveLane::leave() {
   if (!std::exchange(segment_, std::nullopt)) return;
   vacate();
   stay_ends_ = Instant::max();
-  is_on_shoulder_ = false;
+  is_on_shoulder_ = is_inside_ = false;
 }
 
 bool WaveLane::await_turn() const {

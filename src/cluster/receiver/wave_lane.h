@@ -49,6 +49,7 @@ class WaveLane {
   const Duration patience_;
   const Duration booking_;
   const Duration longest_stay_;
+  const bool keeps_order_;
   std::optional<std::uint32_t> segment_;  // Of the last try.
   Instant stay_ends_ = Instant::max();    // Once it has entered for that segment.
   bool is_on_shoulder_ = false;

@@ -135,6 +135,19 @@ TEST_F(LaneTest, TheEarlierSegmentGoesFirst) {
   EXPECT_TRUE(later.get());
 }
 
+// Z200
+TEST_F(LaneTest, TheEarlierSegmentGoesFirstEvenIfAnotherWasCalled) {
+  scenario.segment_ms = scenario.deadline_ms;
+  WaveLane lane = open(0);
+  ASSERT_TRUE(lane.enter(31, now));
+  std::future<bool> later = queue_up(32);
+  std::future<bool> earlier = queue_up(31);
+  lane.leave();
+  EXPECT_FALSE(later.get());
+  ASSERT_EQ(earlier.wait_for(1min), std::future_status::ready);
+  EXPECT_TRUE(earlier.get());
+}
+
 TEST_F(LaneTest, CarriesNothingFromOneReceiverToAnother) {
   EXPECT_EQ(write(lanes.get(), "x", 1), -1);
 }
