@@ -34,7 +34,7 @@ We first set out to add up the time that was taken. It is simpler to ask what is
 wall time beyond its own was a wait in the run queue, a quota, or stolen. A stop, a freezer and a wait for the disk all count as sleeps, however brief, and rule a retry out.
 
 The scheduler's clock leaves stolen time out only on kernels with `CONFIG_PARAVIRT_TIME_ACCOUNTING`. The time that the timer's ticks charge leaves it out on all.
-So the thread's own time is the first, or the second and one tick if that is less. **We could not make a hypervisor steal on demand.** That path is tried only with made-up counts.
+So the thread's own time is the first, or the second and one tick if that is less. **We could not make a hypervisor steal on demand.** The second clock is tried only with made-up counts.
 A kernel that counts no sleeps gives no evidence, and so no retry.
 
 ### What is played again, and when
@@ -72,4 +72,30 @@ Blocks that open as soon as they are whole were also rejected. Each host would h
 
 ## What each gains
 
-FIGURES
+Outcomes missed in each of two runs, on two vCPUs of a busy machine. The four programs differ by one line each, and took turns. `--fit` chose the crowd each time, which was 25,000 to 43,000 phones under the bursts.
+A burst is 20 busy processes on every core for 0.4 s.
+
+| | Neither | The retry alone | The head start alone | Both |
+|---|---|---|---|---|
+| Kestrel Arena, a margin of 50 ms, two bursts in 9 s | 241; 749 | 0; 1,893 | 272; 250 | 0; 0 |
+| Case KA9: segments of 200 ms, three bursts in 5.6 s | 187,168; 107,797 | 192,959; 175,617 | 256; 384 | 0; 0 |
+| Case V63: the back end restarts | 0.11%; 0.23% | 1.10%; 0.26% | 0; 0 | 0; 0 |
+
+Neither is enough alone. The head start saves the phones that were never played, and the retry the one cohort that each burst catches.
+We had expected the retry to cure V63. It is the head start that does, and alone the retry may even cost there, since it spends time that is lacking. Two runs cannot tell.
+
+With both, KA10 and S321 missed nothing in four runs each, V63 in six and KA9 in five. Bursts of 1.1 s on 32,000 phones missed in three runs of eight, and one of those was `broken`: that is past what a second can hide.
+The schedules `overload` and `starved_host` are `broken` as before.
+
+Reading the evidence takes this many microseconds. Each is the median of 501 readings, on 32 vCPUs:
+
+| | Warm | After a sleep, with 8 MB through the cache |
+|---|---|---|
+| The thread's time and sleeps | 0.6 | 4.5 |
+| `schedstat`, already open | 0.4 | 5.3 |
+| `/proc/stat`, already open | 12 | 28 |
+
+So a receiver of one phone pays about 5 µs a segment, and a cohort of 64 under a hundredth of its time.
+
+On 48 rented hosts with 2.5 million phones, while up to half of the cores' time was stolen, one run retried 4,211 outcomes. It missed 3,958, all by [a fault of the lanes](../bugs/Z200-a-lane-passes-a-receiver-over.md)
+that the head start had laid open. A second run missed none.
