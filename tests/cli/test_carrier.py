@@ -238,13 +238,16 @@ def test_a_sweep_simulates_on_the_bearers_that_it_planned(
     layercast: Program, tmp_path: Path
 ) -> None:
     deaf = ("--set", "group.far.mode_loss={mcs-20=1}", "--set", "video.variation=0.2")
+    # The second layer then fits only in the faster mode.
+    deaf_and_large = (*deaf, "--set", "video.layer_kbps=[400,3000]")
     options = ("--vary", "carrier.subframes=5,6", "--simulate", "--out", tmp_path / "out")
-    points = layercast.json("sweep", write_scenario(tmp_path, LTE), *deaf, *options)["points"]
+    file = write_scenario(tmp_path, LTE)
+    points = layercast.json("sweep", file, *deaf_and_large, *options)["points"]
     assert [point["budget"] for point in points] == [500, 600]
     for number, point in enumerate(points, 1):
-        assert [layer["mode"] for layer in point["layers"]] == ["mcs-9", "mcs-9"]
+        assert [layer["mode"] for layer in point["layers"]] == ["mcs-9", "mcs-20"]
         stored = json.loads((tmp_path / "out/points" / str(number) / "run.json").read_text())
-        assert stored["scenario"]["coding"]["mode"] == ["mcs-9", "mcs-9"]
+        assert stored["scenario"]["coding"]["mode"] == ["mcs-9", "mcs-20"]
         assert point["mhz"] == pytest.approx(point["min_budget"] / 100)
         assert point["verdict"] == "kept"
 
