@@ -16,6 +16,7 @@ each first. Where a fix left something over, the end of its file says what.
 - [V355](bugs/V355-host-begins-in-the-past.md),
   [V414](bugs/V414-kill-before-the-correction.md),
   [V268](bugs/V268-even-fades-slow-a-refusal.md)
+- V131: The towers correct the operator only together, so by reading its slip still goes unseen while one tower is dead.
 - T503: The 20 to 50 ms that the program takes to load are not counted. With segments of 100 ms, a host can sit out three and count two.
 
 ## Shown only with an earlier release's program
@@ -44,6 +45,7 @@ Testers saw most of these once, or only read them. None has been traced. The [la
 - [KA25](bugs/KA25-stalls-fail-cases.md): A stall of the machine can fail tests
 - [KA26](bugs/KA26-cases-beside-a-busy-neighbour.md): Some cases fail beside a busy neighbour
 - [V430](bugs/V430-redialling-case-needs-a-fast-machine.md): Case H11 can fail on a much slower machine
+- Case V470 failed once in 24 runs on a busy machine, after its fix. Case Y14's script once missed 8,442 outcomes in the first segment, before any trial.
 - [KA27](bugs/KA27-margins-with-waves.md): Three schedules' margins were not counted again with waves
 - [KA28](bugs/KA28-fixes-without-a-test.md): Some fixes have no test that fails without them
 - [KA29](bugs/KA29-promise-check-left-gaps.md): The check of 0.6.0's promises left out the full crowd and several faults

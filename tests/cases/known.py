@@ -1,6 +1,8 @@
 """The bugs that are open. Their tests are expected to fail."""
 
 OPEN = {
+    "Z502",
+    "Z503",
     "Y17",
     "Z402",
     "Z600",

@@ -77,6 +77,35 @@ def test_places_without_service_are_seats() -> None:
     sum_up()
 
 
+@case("Z501")
+def test_a_seat_with_no_satellite_in_sight_keeps_its_sinr() -> None:
+    def walk(heading: str) -> list[str]:
+        rows = (f"{'good' if at % 5 else 'no signal'},{db}" for at, db in enumerate(SINR))
+        return [f"{heading},SINR", *rows]
+
+    for heading in "GPS", "GNSS status", "Location":
+        reads(heading, seats(walk(heading)), SINR)
+    refuses("another radio", seats(walk("Pager")), 'where = { 1 = "!none" }')
+    reads("  as offered", seats(walk("Pager"), 'where = { 1 = "!none" }'), SINR)
+    sum_up()
+
+
+@case("Z503")
+def test_harmless_headings_are_not_refused() -> None:
+    for other, cells, heading in (
+        ("Note", "xx", "SINR (dB) - 800 MHz"),
+        ("Note", "xx", "SINR (dB, -20 to 30)"),
+        ("Location provider", ("network", "gps"), "SINR"),
+        ("Price band", "AB", "SINR"),
+        ("Neighbour PCI", ("101", "102"), "SINR"),
+        ("PCI", ("101", "101.0"), "SINR"),
+    ):
+        rows = (f"{cells[at % 9 > 0]},{db}" for at, db in enumerate(SINR))
+        got = seats([f'{other},"{heading}"', *rows], column=f'"{heading}"')
+        reads(f"{other}, {heading}", got, SINR)
+    sum_up()
+
+
 @case("Y3")
 def test_networks_and_cells_are_not_pooled() -> None:
     def drive(heading: str, names: tuple[str, ...], order: str) -> list[str]:

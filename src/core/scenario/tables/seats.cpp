@@ -110,7 +110,8 @@ bool marks_no_service(const Table& table, std::size_t column, std::vector<double
   std::erase_if(by_cell, [&](const auto& entry) {
     const auto& [cell, rows] = entry;
     if (rows.read == 0 && (rows.empty > 2 || (rows.zero > 4 && is_word(cell)))) return false;
-    return !mentions(in_words(cell), kNoService) && !(rows.read == 0 && speaks_of_failure(cell));
+    if (!mentions(in_words(cell), kNoService)) return rows.read > 0 || !speaks_of_failure(cell);
+    return rows.read > 0 && mentions(table.label(column), "gps|gnss|locat|position");
   });
   bool marks = false;
   for (std::size_t row = 0; row < sinr_db.size(); ++row) {
@@ -121,8 +122,7 @@ bool marks_no_service(const Table& table, std::size_t column, std::vector<double
   return marks;
 }
 
-// The lines of the places that have no SINR. Refuses a sign that
-// they had no service, unless `empty` says what they are. Only the others keep their rows.
+// Takes out the rows with no SINR, and gives their lines. A sign of no service needs `empty`.
 std::vector<std::uint32_t> take_out_unserved(Table& table, std::size_t column,
                                              const TraceOptions& options) {
   constexpr std::size_t kLongSilence = 24;
@@ -131,7 +131,8 @@ std::vector<std::uint32_t> take_out_unserved(Table& table, std::size_t column,
     sinr_db.push_back(sinr_in(table, row, column));
   std::string sign;
   for (const std::size_t other : table.unread) {
-    if (marks_no_service(table, other, sinr_db)) sign = table.describe(other) + " sets apart";
+    if (!marks_no_service(table, other, sinr_db)) continue;
+    sign = table.describe(other) + ", unless you add " + vouching_for(table, other) + ", marks";
   }
   std::vector<std::uint32_t> lines;
   std::vector<Table::Row> served;
