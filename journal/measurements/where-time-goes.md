@@ -98,7 +98,7 @@ We first wrote that the slow ones had changed after their timing. A second model
 ## The hard cases that it found
 
 - Under about 50% of stolen time, whole receivers missed a segment while their host's others had time to spare. Those are the 3,958 misses at `--fit`.
-  Lanes let a later segment pass an earlier one: Z200.
+  Lanes let a later segment pass an earlier one: [Z200](../bugs/Z200-a-lane-passes-a-receiver-over.md).
 - With a third of the hosts destroyed, the verdict came 282 s after the last deadline. The operator's 8 cores had to [replay](../decisions/replay.md) the 60 million outcomes of the 80 lost cores.
   The run was `incomplete`, since the lost hosts left 4.3% of all outcomes in doubt.
 - Now and then all hosts' acknowledgements take 300 to 420 ms at once, at one phase of 5 s within a run. With the lost hosts the slowest took 936 ms, and at 491e7f72 148 ms. We have not traced that.

@@ -24,13 +24,11 @@ OPEN = {
     "V222",
     "J211",
     "K7",
-    "KA10",
     "KA14",
     "V210",
     "V211",
     "P9",
     "S227",
-    "S321",
     "V101",
     "V231",
     "V232",
@@ -42,7 +40,6 @@ OPEN = {
     "V365",
     "V132",
     "V28",
-    "V63",
 }
 
 # Bugs that were found twice: the later ID, and the first.
