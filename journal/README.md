@@ -184,3 +184,5 @@ These are failed attempts at bugs:
 | [Late packets](patches/tables-late-packets.patch) | A negative loss is taken off any earlier row that has few | [J347](bugs/J347-late-packets-counted-as-lost.md) |
 | [Late polls](patches/tables-late-polls.patch) | A row makes up for a silence at the rate of its quiet neighbours | [J258](bugs/J258-late-poll-at-a-varying-rate.md) |
 | [Short turns](patches/tables-short-turns.patch) | A step back through two repeats is the turn that `sent` lacks | [J259](bugs/J259-outage-just-short-of-a-turn.md) |
+
+[`patches/unfinished/`](patches/unfinished) has work that is meant to land, most of it with its own page of the journal. Delete each patch as it does.
