@@ -22,10 +22,12 @@ std::optional<Duration> ask(int (*call)(clockid_t, timespec*), clockid_t clock) 
 
 ThreadUsage thread_usage() {
   static const std::optional<Duration> tick = ask(clock_getres, kSampledClock);
+  // The sleeps come first, so that a stop during the rest of this reading counts as after it.
+  rusage usage{};
+  if (getrusage(RUSAGE_THREAD, &usage) != 0) return {};
   const std::optional<Duration> running = ask(clock_gettime, CLOCK_THREAD_CPUTIME_ID);
   const std::optional<Duration> sampled = ask(clock_gettime, kSampledClock);
-  rusage usage{};
-  if (!tick || !running || !sampled || getrusage(RUSAGE_THREAD, &usage) != 0) return {};
+  if (!tick || !running || !sampled) return {};
   return {.running = *running, .sampled = *sampled, .tick = *tick, .sleeps = usage.ru_nvcsw};
 }
 

@@ -73,8 +73,10 @@ void Player::play_cohort(Pass& pass) {
   const SegmentTimes times = scenario_.times();
   const Duration latest = last_decode_time(scenario_, segment) - times.frame_start(segment + 1);
   std::array<PhoneResult, kMaxLayers + 1> by_layer{};
-  const ThreadUsage usage = clocks_.usage();
+  // The reading is on the cohort's clock. It makes the scheduler look whether the thread's turn is
+  // over, so on a shared core much of a receiver's waiting begins in it.
   const Instant start = clocks_.now();
+  const ThreadUsage usage = clocks_.usage();
   const std::span<const Outcome> outcomes = phones_->play(numbers_, [&](std::uint32_t layer) {
     const Instant now = clocks_.now();
     PhoneResult& verified = by_layer[layer];

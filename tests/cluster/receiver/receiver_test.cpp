@@ -47,6 +47,8 @@ class Bench {
   // How far the clock moves before each reading. A cohort reads it as it starts, and for each
   // layer.
   void set_step(std::function<Duration()> step) { step_ = std::move(step); }
+  // And how far it moves as the kernel returns the thread's usage.
+  void set_step_in_usage(std::function<Duration()> step) { step_in_usage_ = std::move(step); }
 
   void set_time(Duration time, std::uint32_t unsealed = 0) {
     writer_.announce({now_ - time, unsealed});
@@ -89,10 +91,13 @@ class Bench {
   }
 
  private:
-  ThreadUsage usage() const {
+  ThreadUsage usage() {
     constexpr Duration kTick = 4ms;
     const Duration time = now_.time_since_epoch();
-    return {time - not_running_, (time - not_sampled_) / kTick * kTick, kTick, sleeps_};
+    const ThreadUsage read{time - not_running_, (time - not_sampled_) / kTick * kTick, kTick,
+                           sleeps_};
+    now_ += step_in_usage_();
+    return read;
   }
 
   const SmallRun& run_;
@@ -102,6 +107,7 @@ class Bench {
   Duration not_sampled_{};
   std::int64_t sleeps_ = 1;
   std::function<Duration()> step_ = [] { return 0s; };
+  std::function<Duration()> step_in_usage_ = [] { return 0s; };
   const RingShape shape_ = RingShape::of(run_.scenario, {});
   AlignedBytes ring_memory_ = AlignedBytes(shape_.bytes());
   AlignedBytes table_memory_ = AlignedBytes(ResultTable::bytes_for(run_.settings));
@@ -211,6 +217,22 @@ TEST(Receiver, AStopCostsOnlyTheRunningCohortWhichGetsNoSecondTry) {
   }
   EXPECT_GT(most, 1);
   EXPECT_LE(most, kLargestCohort);
+}
+
+TEST(Receiver, AStopWhileTheUsageIsReadCostsTheCohortToo) {
+  const LateSpreadRun run(300);
+  Bench bench(run);
+  bench.set_step_in_usage(
+      [&, left = 20]() mutable { return --left == 0 ? bench.stopped(1s) : 0s; });
+  bench.air(run.encode(0));
+  bench.set_time(run.scenario.start_of(1));
+  bench.play_all_that_is_due();
+
+  const std::int64_t missed =
+      std::ranges::count(bench.outcomes(0), Cause::kMissed, &Outcome::cause);
+  EXPECT_GT(missed, 0);
+  EXPECT_LE(missed, kLargestCohort);
+  EXPECT_EQ(bench.retried(0), 0U);
 }
 
 TEST(Receiver, ACohortThatWasKeptFromItsCoreIsPlayedAgainWithinTheMargin) {
