@@ -31,4 +31,4 @@ One more thread while a host starts, and three handshakes once it has been held 
 
 ## Test
 
-Case V412, which now reads `broken` with 6 segments. `SlowResumes` and `StartLog`.
+Case V412, which now reads `broken` with 6 segments. `SlowResumes` and `HoldupLog`.

@@ -1,6 +1,6 @@
 # Z402: A kill turns the hang before it into time down
 
-Status: open
+Status: fixed
 Found by: a model, which asked what else is of the kind of [V412](V412-kill-hides-a-slow-start.md).
 
 ## How it showed
@@ -13,18 +13,19 @@ A gap begins where the last process's progress ends, and a hung loop makes none.
 
 ## Fix
 
-None yet. [A patch](../patches/Z402-witnessed-hangs.patch) passes the case, with 3 segments `failed` and the run `broken`. It changes a rule that most kills go through, and has not met the whole fault suite.
-
-In it, the thread that watches a start stays for the host's life, and tells the towers once the loop has stood for 1.5 s, less its pauses.
+The thread that watches a start now stays for the host's life, and tells the towers once the loop has stood for 1.5 s, less its pauses.
 A segment of a gap is `failed` if such a holdup lasted from its block's opening to its deadline. The loop hands each block to the receivers, so no phone can have played it.
-The segments at the edges of the hang stay `down`, as the two before any kill are.
 
-To count the hang as a slow resumption would need no new rule. But three lost segments would then break a whole match, which they do not if the host wakes by itself.
+To count the hang as a slow resumption would have needed no new rule. But three lost segments would then break a whole match, which they do not if the host wakes by itself.
 
 ## Cost
 
-The patch costs one more thread in each host, and 15 wakings a second.
+One more thread in each host, and 15 wakings a second for it and the loop together.
 
 ## Test
 
-Case Z402, which is expected to fail.
+Case Z402, whose control is paused instead and must be `kept`. `GapsTest.SoAreTheSegmentsThroughWhichATowerHeardThatItHung`.
+
+## What remains
+
+The segments at the edges of the hang are `down`, as the two before any kill are. A hang of over 4 segments is known only to within a sixteenth of its length.

@@ -36,9 +36,9 @@ The word is stored while the start is still stuck, so nothing that befalls the h
 - A thread that only sleeps measures the hold, as it does for [pauses](absence.md). So a pause is left out, and overload is not.
 - It dials only after 0.4 s without a turn of the loop. The delay of a sound start was 50 to 144 ms on a shared core, and handshakes are what a slow restart can least afford.
 - The word counts only where the host has no batch. So a second process of the same name cannot blame a sound one, and two failures with a working spell between them are not added up.
-- A tower makes at most four marks in a segment for each host, and 64 in a run. A host can blame only itself.
+- A tower makes at most four marks in a segment for each host, fewer as a holdup grows, and 256 in a run. A host can blame only itself.
 
-The watch ends once the host is ready. So a kill still hides a hang in the middle of a run: see [Z402](../bugs/Z402-kill-hides-a-hang.md).
+We first ended the watch once the host was ready. A kill then still hid a hang in the middle of a run, so the watch stays: see [Z402](../bugs/Z402-kill-hides-a-hang.md).
 
 ## What we kept
 

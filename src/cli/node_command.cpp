@@ -40,7 +40,7 @@ class NodeCommand : public Command {
 
   // Its watch must be over before the companion is made.
   FailedStarts note_try() const {
-    const StartWatch watch(request_);
+    const HoldupWatch watch(request_);
     FailedStarts failed_starts(request_.data_directory);
     failed_starts.note_try(BootClock::now());
     return failed_starts;
@@ -49,7 +49,7 @@ class NodeCommand : public Command {
   ExitStatus start(const FailedStarts& failed_starts) {
     if (!once_) return supervise_node(request_);
     const Descriptor companion = accompany_if_needed(request_);
-    StartWatch watch(request_);
+    HoldupWatch watch(request_);
     std::optional<OnFatalSignal> crash;
     if (is_host(request_)) crash.emplace(failed_starts.last_words());
     use_threads(1);  // A tower that plans must leave the other cores to the phones.

@@ -170,8 +170,8 @@ void Reporter::mark_slow_resume(std::uint32_t segments) {
   submit(Incarnation{.run = run_, .host = writer_, .mark = mark});
 }
 
-void Reporter::mark_held_start(const HeldStart& start) {
-  submit(Incarnation{.run = run_, .host = writer_, .mark = Incarnation::Mark{.held_start = start}});
+void Reporter::mark_holdup(const Holdup& holdup) {
+  submit(Incarnation{.run = run_, .host = writer_, .mark = Incarnation::Mark{.holdup = holdup}});
 }
 
 void Reporter::mark_run_ended(RunId run, std::uint32_t before) {

@@ -73,7 +73,7 @@ class Reporter {
   void mark_last_roll(const Roll& roll);
   void mark_run_ended(RunId run, std::uint32_t before);
   void mark_slow_resume(std::uint32_t segments);
-  void mark_held_start(const HeldStart& start);
+  void mark_holdup(const Holdup& holdup);
   // See Incarnation::Mark. The run may be an earlier one.
   void mark_reading(RunId run, ClockReading reading);
   // See Incarnation::Mark::Unanswered.

@@ -6,8 +6,8 @@
 #include "cluster/collector/catalogue.h"
 #include "cluster/collector/reporter.h"
 #include "cluster/collector/roll_call.h"
+#include "cluster/evidence/holdup_witness.h"
 #include "cluster/evidence/send_log.h"
-#include "cluster/evidence/start_witness.h"
 #include "cluster/feed/feed_server.h"
 #include "cluster/feed/protocol/known_run.h"
 #include "cluster/feed/time_links.h"
@@ -40,7 +40,7 @@ class Tower : public Role {
         reporter_(context),
         settings_(context),
         rolls_(context.network, context.layout, std::bind_front(&Tower::note_roll, this)),
-        starts_(context.network, context.layout, std::bind_front(&Tower::note_start, this)),
+        holdups_(context.network, context.layout, std::bind_front(&Tower::note_holdup, this)),
         watcher_(context, run_, time_links_),
         ledgers_(context.loop, context.network, context.layout) {
     server_.set_supply(Supply::kDirect);
@@ -104,7 +104,7 @@ class Tower : public Role {
     settings_.offer(run_.fixed()->settings);
     transmitter_.begin_run();
     send_log_.reset();
-    start_log_.reset();
+    holdup_log_.reset();
     wake();
   }
 
@@ -112,7 +112,7 @@ class Tower : public Role {
     const FeedSchedule& schedule = run_.fixed()->schedule;
     const std::uint32_t first = schedule.segment_of(run_.oldest_useful(BootClock::now()));
     send_log_.emplace(schedule, BootClock::now(), first);
-    start_log_.emplace(run_.fixed()->settings.scenario);
+    holdup_log_.emplace(run_.fixed()->settings.scenario);
     reporter_.begin(run_.id(), first);
     report_sent(BootClock::now());
     wake();
@@ -141,12 +141,12 @@ class Tower : public Role {
     if (send_log_) send_log_->note_roll(collector, heard, follows, BootClock::now());
   }
 
-  bool note_start(std::uint32_t host, Duration held_for, bool has_failed) {
-    if (!start_log_ || !run_.clock()) return false;
+  bool note_holdup(Holdup holdup) {
+    if (!holdup_log_ || !run_.clock()) return false;
     const Duration now = run_.clock()->at_least(BootClock::now());
-    if (const auto start = start_log_->admit({host, now - held_for, now, has_failed})) {
-      reporter_.mark_held_start(*start);
-    }
+    holdup.from += now;
+    holdup.to += now;
+    if (const auto admitted = holdup_log_->admit(holdup)) reporter_.mark_holdup(*admitted);
     return true;
   }
 
@@ -194,12 +194,12 @@ class Tower : public Role {
   TimeLinks time_links_;
   PlanSupply plans_;
   Transmitter transmitter_;
-  std::optional<SendLog> send_log_;    // Once the time is known.
-  std::optional<StartLog> start_log_;  // The same.
+  std::optional<SendLog> send_log_;      // Once the time is known.
+  std::optional<HoldupLog> holdup_log_;  // The same.
   Reporter reporter_;
   CatalogueLinks settings_;
   RollLinks rolls_;
-  StartWitness starts_;
+  HoldupWitness holdups_;
   RunWatcher watcher_;
   LedgerWatch ledgers_;
   Subscription timer_;

@@ -30,6 +30,21 @@ struct History {
   RangeSet unsaved;  // By its parents' word.
   // What it may have sealed next, as long as a parent lived that never said how the trouble ended.
   RangeSet unwatched;
+  std::vector<Holdup> holdups;  // By the towers' word.
+
+  // A host hands each block to its receivers as it opens, so no phone can have played these.
+  RangeSet hung_through(const Scenario& scenario) const {
+    const SegmentTimes times = scenario.times();
+    RangeSet segments;
+    for (const Holdup& holdup : holdups) {
+      for (auto segment = static_cast<std::uint32_t>(std::clamp<std::int64_t>(
+               holdup.from / times.frame_length() - 1, 0, scenario.segments));
+           segment < scenario.segments && times.deadline(segment) <= holdup.to; ++segment) {
+        if (times.opening(segment) >= holdup.from) segments.add(Range::only(segment));
+      }
+    }
+    return segments;
+  }
 
   RangeSet batches_of(IncarnationId id) const {
     return batches.contains(id) ? batches.at(id) : RangeSet();
@@ -151,6 +166,9 @@ std::map<std::uint32_t, History> histories_in(const Holdings& holdings,
       histories[record.unsaved->host].unsaved.add(record.unsaved->segments);
     } else if (record.mark) {
       histories[record.host].marks.push_back(record);
+      if (const auto& holdup = record.mark->holdup; holdup && record.host >= kFirstTowerWriter) {
+        histories[holdup->host].holdups.push_back(*holdup);
+      }
     } else {
       histories[record.host].records[record.id] = record;
     }
@@ -170,11 +188,13 @@ Gaps gaps_in(const History& history, const RunSettings& settings) {
   std::map<Death, RangeSet> after;
   RangeSet unfed;
   RangeSet unplayed;
+  const RangeSet hung = history.hung_through(scenario);
   for (const auto& [id, record] : history.records) {
     if (!record.previous || !history.records.contains(record.previous->id)) continue;
     const Range gap = history.gap_before(record);
     if (gap.empty() || !history.bears_out(record, gap)) continue;
     after[record.previous->death].add(gap);
+    after[Death::kFailed].add(hung.shared_with(RangeSet(gap)));
     unfed.add(history.unfed_in(record, gap, scenario));
     RangeSet proven(gap);
     if (history.may_have_played_on(*record.previous)) {

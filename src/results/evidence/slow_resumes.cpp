@@ -16,10 +16,10 @@ RangeSet segments_without_a_batch(const Scenario& scenario, const Holdings& hold
   return lacking;
 }
 
-Duration longest_delay(const std::set<HeldStart>& starts, Duration from, Duration to) {
+Duration longest_delay(const std::set<Holdup>& starts, Duration from, Duration to) {
   Duration longest{};
   std::optional<Duration> failing_since;
-  for (const HeldStart& start : starts) {
+  for (const Holdup& start : starts) {
     if (start.to < from || start.from > to) continue;
     Duration since = std::max(start.from, from);
     if (start.has_failed) failing_since = since = failing_since.value_or(since);
@@ -37,14 +37,14 @@ std::map<std::uint32_t, std::uint32_t> find_slow_resumes(const RunSettings& sett
   const auto note = [&](std::uint32_t host, std::uint32_t segments) {
     slowest[host] = std::max(slowest[host], segments);
   };
-  std::map<std::uint32_t, std::set<HeldStart>> held;
+  std::map<std::uint32_t, std::set<Holdup>> held;
   for (const Incarnation& record : records) {
     if (!record.mark) continue;
     if (record.mark->slow_resume > 0 && record.host < settings.hosts) {
       note(record.host, record.mark->slow_resume);
     }
-    if (const auto& start = record.mark->held_start; start && record.host >= kFirstTowerWriter) {
-      held[start->host].insert(*start);
+    if (const auto& start = record.mark->holdup; start && record.host >= kFirstTowerWriter) {
+      if (!start->has_started) held[start->host].insert(*start);
     }
   }
   const Scenario& scenario = settings.scenario;

@@ -14,8 +14,8 @@
 #include "core/phone/outcome.h"
 #include "os/clock_reading.h"
 #include "results/format/fault_record.h"
-#include "results/format/held_start.h"
 #include "results/format/histogram.h"
+#include "results/format/holdup.h"
 #include "results/format/versions.h"
 #include "results/format/witness_evidence.h"
 
@@ -145,7 +145,7 @@ struct Incarnation {
     std::optional<std::uint32_t> ended_before;
     // As Batch::short_of_memory, at a time when it had sealed or owed every earlier segment.
     std::optional<std::uint32_t> short_of_memory_before;
-    std::optional<HeldStart> held_start;
+    std::optional<Holdup> holdup;
     // A successor's: the incarnation crashed before these were due to be sealed. If it has batches
     // of them, its clock had leapt ahead.
     Range sealed_ahead;

@@ -262,11 +262,12 @@ Incarnation unseal_incarnation(const Report& report) {
     }
     require(mark.sealed_ahead_begin() <= mark.sealed_ahead_end());
     incarnation.mark->sealed_ahead = {mark.sealed_ahead_begin(), mark.sealed_ahead_end()};
-    if (mark.has_held_start()) {
-      const auto& start = mark.held_start();
-      require(start.from_ns() <= start.to_ns());
-      incarnation.mark->held_start = {start.host(), unpack_time(start.from_ns()),
-                                      unpack_time(start.to_ns()), start.has_failed()};
+    if (mark.has_holdup()) {
+      const auto& holdup = mark.holdup();
+      require(holdup.from_ns() <= holdup.to_ns());
+      incarnation.mark->holdup = {holdup.host(), unpack_time(holdup.from_ns()),
+                                  unpack_time(holdup.to_ns()), holdup.has_failed(),
+                                  holdup.has_started()};
     }
     if (mark.has_read_at()) {
       incarnation.mark->reading = {Instant(unpack_time(mark.read_at().ns())),
@@ -392,12 +393,13 @@ Report seal(const Incarnation& incarnation) {
     }
     sealed.mutable_mark()->set_sealed_ahead_begin(mark->sealed_ahead.begin);
     sealed.mutable_mark()->set_sealed_ahead_end(mark->sealed_ahead.end);
-    if (const auto& start = mark->held_start) {
-      auto& stored = *sealed.mutable_mark()->mutable_held_start();
-      stored.set_host(start->host);
-      stored.set_from_ns(start->from.count());
-      stored.set_to_ns(start->to.count());
-      stored.set_has_failed(start->has_failed);
+    if (const auto& holdup = mark->holdup) {
+      auto& stored = *sealed.mutable_mark()->mutable_holdup();
+      stored.set_host(holdup->host);
+      stored.set_from_ns(holdup->from.count());
+      stored.set_to_ns(holdup->to.count());
+      stored.set_has_failed(holdup->has_failed);
+      stored.set_has_started(holdup->has_started);
     }
     if (mark->reading) {
       pack(mark->boot, mark->reading->at, *sealed.mutable_mark()->mutable_read_at());

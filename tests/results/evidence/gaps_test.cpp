@@ -39,6 +39,18 @@ TEST_F(GapsTest, AfterItsOwnAbortTheGapIsFailedAndNoAbsence) {
   EXPECT_TRUE(gaps().down.empty());
 }
 
+TEST_F(GapsTest, SoAreTheSegmentsThroughWhichATowerHeardThatItHung) {
+  ran(1, {0, 5});
+  ran(2, {15, 20}, {{1, 5}});
+  const SegmentTimes times = two_hosts(8, 20).scenario.times();
+  const Holdup holdup{0, times.opening(6) + Duration(1), times.deadline(11) - Duration(1)};
+  records.push_back({.host = 1, .mark = Incarnation::Mark{.holdup = holdup}});
+  EXPECT_TRUE(gaps().failed.empty()) << "no host's word counts";
+  records.back().host = kFirstTowerWriter;
+  EXPECT_EQ(gaps().failed, RangeSet({7, 11}));
+  EXPECT_EQ(gaps().down, RangeSet({5, 15}).without(gaps().failed));
+}
+
 TEST_F(GapsTest, BatchesThatWereSealedButHaveNotArrivedAreUnreported) {
   ran(1, {0, 3});
   ran(2, {8, 20}, {{1, 5}});

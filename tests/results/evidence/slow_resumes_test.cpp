@@ -17,12 +17,12 @@ class SlowResumes : public testing::Test {
     holdings[{0, 2}] = RangeSet({10, 12});
   }
 
-  std::uint32_t after(const std::vector<HeldStart>& starts,
+  std::uint32_t after(const std::vector<Holdup>& starts,
                       std::uint32_t writer = kFirstTowerWriter) const {
     std::vector<Incarnation> records;
     records.reserve(starts.size());
-    for (const HeldStart& start : starts) {
-      records.push_back({.host = writer, .mark = Incarnation::Mark{.held_start = start}});
+    for (const Holdup& start : starts) {
+      records.push_back({.host = writer, .mark = Incarnation::Mark{.holdup = start}});
     }
     return find_slow_resumes(settings, holdings, records)[starts.front().host];
   }
@@ -36,6 +36,7 @@ TEST_F(SlowResumes, AStuckStartCountsWhereItsHostHasNoBatch) {
   EXPECT_EQ(after({{0, 3s, 4s}, {0, 3s, 5s}}), 3);
   EXPECT_EQ(after({{0, 9s, 13s}}), 2);
   EXPECT_EQ(after({{0, 0s, 2s}}), 0);
+  EXPECT_EQ(after({{.from = 3s, .to = 9s, .has_started = true}}), 0) << "that was no start";
 }
 
 TEST_F(SlowResumes, OnlyTheWaitBetweenTwoFailuresInOneGapIsTheHostsOwn) {

@@ -81,7 +81,7 @@ TEST(Report, AnIncarnationComesBackWithOrWithoutItsPredecessor) {
   incarnation.mark = {3, {4, 6}, ClockReading{Instant(9s), 8s, 2s, 0b10}};
   incarnation.mark->end = incarnation.previous;
   incarnation.mark->unanswered = {7, 0b101};
-  incarnation.mark->held_start = {3, 1s, 2s, true};
+  incarnation.mark->holdup = {3, 1s, 2s, true, true};
   incarnation.mark->sealed_ahead = {2, 5};
   incarnation.mark->last_roll = Roll{0b110, RangeSet({1, 5})};
   EXPECT_EQ(std::get<Incarnation>(unseal(seal(incarnation))), incarnation);

@@ -115,6 +115,19 @@ TEST_F(VerdictTest, ALiftedFaultUndoesKeptButNotBroken) {
   }
 }
 
+TEST_F(VerdictTest, BesideTheOperatorsLogAFaultNeedsNoFinalRecord) {
+  RunSettings settings = two_hosts(8, 5);
+  settings.scenario.faults.push_back({FaultKind::kPause, "store-1", 1, 60});
+  begin(settings);
+  const RunId id = run->directory().settings().id;
+  const Incarnation::Mark lasted{.fault = FaultRecord{from_seconds(1), 0, true}};
+  run->store({seal(Incarnation{.run = id, .host = kSupervisorWriter, .id = 7, .mark = lasted})});
+  run->directory().write_log({});
+  EXPECT_EQ(verdict().ruling, Ruling::kKept);
+  std::filesystem::remove(run->directory().path() / "log.json");
+  EXPECT_EQ(verdict().ruling, Ruling::kIncomplete);
+}
+
 TEST_F(VerdictTest, WhereTheCollectorsHaveLostReportsAFaultMustBeKnownToHaveLasted) {
   const auto ruling = [&](std::uint32_t whose, Range lost, double for_s, bool has_lasted,
                           bool is_final = false) {

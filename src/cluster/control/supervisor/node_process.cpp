@@ -81,7 +81,7 @@ Descriptor place_node(ClusterDirectory& cluster, const NodeRequest& request) {
   return claim;
 }
 
-void run_node(const NodeRequest& request, const FailedStarts& failed_starts, StartWatch& watch) {
+void run_node(const NodeRequest& request, const FailedStarts& failed_starts, HoldupWatch& watch) {
   // A host answers for its time from here, however long its disk takes.
   const Instant started = BootClock::now();
   std::optional<PauseWatch> pauses(std::in_place);
@@ -125,14 +125,14 @@ void run_node(const NodeRequest& request, const FailedStarts& failed_starts, Sta
   const std::unique_ptr<Role> role = start_role(context, request, start);
   const StatusService status(context, *role);
   failed_starts.move_word_to_disk();
-  Subscription starting = loop.every(kBeat, [&] {
+  const auto note_progress = [&] {
     watch.note_progress();
-    if (is_host(request) && !role->status().ready) return;
-    watch.end();
-    starting.reset();
-  });
+    if (!watch.has_started() && role->status().ready) watch.note_started();
+  };
+  const Subscription beats = is_host(request) ? loop.every(kBeat, note_progress) : nullptr;
   spdlog::info("started");
   loop.run();
+  watch.end();
   role->leave();
   // Each further request to end stops the loop again.
   const Instant limit = BootClock::now() + kTimeToLeave;

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "cluster/control/supervisor/failed_starts.h"
-#include "cluster/control/supervisor/start_watch.h"
+#include "cluster/control/supervisor/holdup_watch.h"
 #include "core/base/files.h"
 
 namespace layercast::inline control {
@@ -20,7 +20,7 @@ const Node& node_named(const ClusterDirectory& cluster, const std::string& name)
 Descriptor place_node(ClusterDirectory& cluster, const NodeRequest& request);
 
 // Makes this process the node, until SIGTERM or SIGINT. kCutSignal cuts its network, and
-// kHealSignal heals it. The watch ends once the node is ready.
-void run_node(const NodeRequest& request, const FailedStarts& failed_starts, StartWatch& watch);
+// kHealSignal heals it. Its loop keeps the watch told.
+void run_node(const NodeRequest& request, const FailedStarts& failed_starts, HoldupWatch& watch);
 
 }  // namespace layercast::inline control

@@ -71,7 +71,7 @@ void SupervisedNode::abort() {
 
 void SupervisedNode::start(const std::vector<int>& cpus) {
   if (child_ || down_.holds()) return;
-  const StartWatch watch(request_);
+  const HoldupWatch watch(request_);
   started_ = BootClock::now();
   failed_starts_.note_try(started_);
   child_.emplace(Launch{.program = this_program(),
@@ -108,7 +108,7 @@ void SupervisedNode::start_after(Duration delay) {
 void SupervisedNode::check() {
   const std::optional<Ending> ending = child_ ? child_->poll() : std::nullopt;
   if (!ending) return;
-  const StartWatch watch(request_);
+  const HoldupWatch watch(request_);
   end_child();
   ending->is_own_fault() ? failed_starts_.note_failure(BootClock::now())
                          : failed_starts_.note_kill();

@@ -73,7 +73,7 @@ void accompany_host(const NodeRequest& request, const AwaitParting& await_partin
 }  // namespace
 
 ExitStatus supervise_node(NodeRequest request) {
-  StartWatch watch(request);
+  HoldupWatch watch(request);
   ClusterDirectory cluster = ClusterDirectory::open(request.cluster);
   const Descriptor ports = place_node(cluster, request);
   const Node& self = node_named(cluster, request.name);

@@ -1,50 +1,53 @@
-#include "cluster/evidence/start_witness.h"
+#include "cluster/evidence/holdup_witness.h"
 
 #include <algorithm>
 #include <utility>
 
-#include "cluster/evidence/starts.pb.h"
+#include "cluster/evidence/holdups.pb.h"
 
 namespace layercast::inline evidence {
 namespace {
 
-constexpr const char* kService = "starts";
-// Enough for 16 segments without a break, where 3 break the run.
-constexpr std::uint32_t kMostMarks = 64;
+constexpr const char* kService = "holdups";
+constexpr std::uint32_t kMostMarks = 256;
 constexpr int kMarksInASegment = 4;
+// A long holdup is marked again once it has grown by one part in so many.
+constexpr int kGrowthDivisor = 16;
 constexpr Duration kLongestHold = std::chrono::years(1);
 
 }  // namespace
 
-StartLog::StartLog(const Scenario& scenario)
+HoldupLog::HoldupLog(const Scenario& scenario)
     : end_(scenario.start_of(scenario.segments)),
       spacing_(scenario.times().frame_length() / kMarksInASegment) {}
 
-std::optional<HeldStart> StartLog::admit(HeldStart start) {
-  start.from = std::max(start.from, Duration::zero());
-  start.to = std::min(start.to, end_);
-  Admitted& admitted = hosts_[start.host];
-  if (start.to < std::max(start.from, admitted.next) || admitted.count == kMostMarks) return {};
-  admitted = {admitted.count + 1, start.to + spacing_};
-  return start;
+std::optional<Holdup> HoldupLog::admit(Holdup holdup) {
+  holdup.from = std::max(holdup.from, Duration::zero());
+  holdup.to = std::min(holdup.to, end_);
+  Admitted& admitted = hosts_[holdup.host];
+  if (holdup.to < std::max(holdup.from, admitted.next) || admitted.count == kMostMarks) return {};
+  admitted = {admitted.count + 1,
+              holdup.to + std::max(spacing_, (holdup.to - holdup.from) / kGrowthDivisor)};
+  return holdup;
 }
 
-StartWitness::StartWitness(Network& network, const Layout& layout, Heard heard)
+HoldupWitness::HoldupWitness(Network& network, const Layout& layout, Heard heard)
     : layout_(layout),
       heard_(std::move(heard)),
-      service_(network.serve(kService, std::bind_front(&StartWitness::accept, this))) {}
+      service_(network.serve(kService, std::bind_front(&HoldupWitness::accept, this))) {}
 
-void StartWitness::accept(std::unique_ptr<Link> accepted) {
+void HoldupWitness::accept(std::unique_ptr<Link> accepted) {
   const Node* node = layout_.find(accepted->peer());
   if (node == nullptr || node->role != RoleKind::kHost) return;
   links_.remove_if([](const auto& old) { return !old->is_open(); });
   Link& link = *links_.emplace_back(std::move(accepted));
   link.set_handlers({.received = [this, &link, host = node->index](std::string_view message) {
-    wire::StartWord word;
+    wire::HoldupWord word;
     const bool is_sound = word.ParseFromArray(message.data(), message.size()) &&
                           word.held_for_ns() >= 0 && word.held_for_ns() <= kLongestHold.count();
     if (!is_sound) return link.drop();
-    if (heard_(host, Duration(word.held_for_ns()), word.has_failed())) link.send("");
+    const Duration held_for(word.held_for_ns());
+    if (heard_({host, -held_for, {}, word.has_failed(), word.has_started()})) link.send("");
   }});
 }
 
@@ -55,10 +58,11 @@ WitnessLinks::WitnessLinks(Network& network, const Layout& layout) {
   }
 }
 
-void WitnessLinks::tell(Duration held_for, bool has_failed) {
-  wire::StartWord word;
+void WitnessLinks::tell(Duration held_for, bool has_failed, bool has_started) {
+  wire::HoldupWord word;
   word.set_held_for_ns(held_for.count());
   word.set_has_failed(has_failed);
+  word.set_has_started(has_started);
   for (const std::unique_ptr<Link>& link : links_) link->send(word.SerializeAsString());
 }
 

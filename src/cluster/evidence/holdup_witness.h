@@ -1,6 +1,6 @@
-// A host's process that is stuck in its start, or fails it, knows neither the run nor the time, and
-// may have no disk. So it only tells the towers for how long it has been held. They date that, and
-// mark it in their reports: see slow_resumes.h.
+// A host's process that hangs, or fails its start, may know neither the run nor the time, and may
+// have no disk. So it only tells the towers for how long it has been held. They date that, and mark
+// it in their reports: see slow_resumes.h and gaps.h.
 #pragma once
 
 #include <cstdint>
@@ -13,17 +13,17 @@
 
 #include "cluster/net/network.h"
 #include "core/scenario/scenario.h"
-#include "results/format/held_start.h"
+#include "results/format/holdup.h"
 
 namespace layercast::inline evidence {
 
 // Which words of one run are worth a mark. It touches no socket or clock.
-class StartLog {
+class HoldupLog {
  public:
-  explicit StartLog(const Scenario& scenario);
+  explicit HoldupLog(const Scenario& scenario);
 
   // Its part on air. Nothing if it follows close on that host's last, or the host has had many.
-  std::optional<HeldStart> admit(HeldStart start);
+  std::optional<Holdup> admit(Holdup holdup);
 
  private:
   struct Admitted {
@@ -37,13 +37,13 @@ class StartLog {
 };
 
 // The tower's end.
-class StartWitness {
+class HoldupWitness {
  public:
-  // Returns whether the tower knows the run time.
-  using Heard = std::function<bool(std::uint32_t host, Duration held_for, bool has_failed)>;
+  // Its times count from now. Returns whether the tower knows the run time.
+  using Heard = std::function<bool(Holdup holdup)>;
 
   // Keeps a reference to the layout.
-  StartWitness(Network& network, const Layout& layout, Heard heard);
+  HoldupWitness(Network& network, const Layout& layout, Heard heard);
 
  private:
   void accept(std::unique_ptr<Link> link);
@@ -62,7 +62,7 @@ class WitnessLinks {
   WitnessLinks& operator=(const WitnessLinks&) = delete;
 
   // Only those within reach now, since a tower dates a word by its arrival.
-  void tell(Duration held_for, bool has_failed);
+  void tell(Duration held_for, bool has_failed, bool has_started);
   bool was_heard() const { return was_heard_; }
 
  private:

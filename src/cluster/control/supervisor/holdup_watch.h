@@ -1,6 +1,6 @@
-// A process that is killed while it is stuck in its start leaves no record, and the time would pass
-// for time down. So another thread watches the start, and tells the towers while it is held: see
-// start_witness.h. That takes neither the data directory nor the log, which may be what holds it.
+// A host's process that is killed while it hangs leaves no record of that, and the time would pass
+// for time down. So another thread watches it, and tells the towers while it is held: see
+// holdup_witness.h. That takes neither the data directory nor the log, which may be what holds it.
 #pragma once
 
 #include <atomic>
@@ -12,13 +12,16 @@
 
 namespace layercast::inline control {
 
-class StartWatch {
+class HoldupWatch {
  public:
   // It watches only a host, and only if there is a thread to be had.
-  explicit StartWatch(const NodeRequest& request);
+  explicit HoldupWatch(const NodeRequest& request);
 
-  // The start is held for as long as this is not called. Pauses of the process do not count.
+  // At every beat. The process is held for as long as a call is overdue, less its pauses.
   void note_progress() { has_progressed_ = true; }
+  // From now on it looks less often, and tells only of longer holdups.
+  void note_started() { has_started_ = true; }
+  bool has_started() const { return has_started_; }
   // Unlike the destructor, it does not wait for the thread.
   void end() { thread_.request_stop(); }
 
@@ -26,6 +29,7 @@ class StartWatch {
   void watch(const std::stop_token& stop, const NodeRequest& request);
 
   std::atomic<bool> has_progressed_ = false;
+  std::atomic<bool> has_started_ = false;
   std::jthread thread_;
 };
 
