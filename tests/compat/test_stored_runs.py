@@ -13,7 +13,7 @@ from typing import Any, Iterator
 
 import pytest
 
-from readings import readings, recorded_file
+from readings import output, readings, recorded_file
 
 HERE = Path(__file__).resolve().parent
 PROGRAM = Path(os.environ.get("LAYERCAST", HERE.parents[1] / "build/layercast")).resolve()
@@ -123,3 +123,12 @@ def test_damage_to_one_segment_changes_no_row_of_a_host_that_is_gone(tmp_path: P
         export = subprocess.run([PROGRAM, "export", run], capture_output=True, text=True).stdout
         rows = set(export.splitlines())
         assert len(rows) > len(sound) // 2 and not rows - sound
+
+
+def test_the_decodes_that_an_earlier_rule_outranked_can_still_be_listed(tmp_path: Path) -> None:
+    stored = HERE / "0.7.0/unfed-in-the-past"
+    counted = json.loads(lzma.decompress(recorded_file(stored).read_bytes()))["export"]
+    export = output(PROGRAM, "export", shutil.copytree(stored, tmp_path / "run"), "--all")[1]
+    rows = export.splitlines()
+    assert [row.rsplit(",", 2)[0] for row in rows if not row.endswith(",no")] == counted
+    assert {"6,0,all,0,feed,,host-1,yes", "6,0,all,2,none,,host-1,no"} <= set(rows)

@@ -44,11 +44,12 @@ class RowEnds {
 // Hands on rows in blocks, the heading before the first.
 class RowWriter {
  public:
-  RowWriter(const std::function<void(std::string_view text)>& write, bool with_hosts)
+  RowWriter(const std::function<void(std::string_view text)>& write, ExportDetail detail)
       : write_(write), block_(2 * kBlockBytes) {
     constexpr std::string_view kHeading = "segment,phone,group,layer,cause,absent\n";
     end_ = std::ranges::copy(kHeading, block_.data()).out;
-    if (with_hosts) add_column("host");
+    if (detail >= ExportDetail::kHosts) add_column("host");
+    if (detail == ExportDetail::kAllReports) add_column("counted");
   }
 
   void start_segment(std::uint32_t segment) {
@@ -57,6 +58,7 @@ class RowWriter {
 
   // A row is far shorter than a block, since a group's name is.
   void add(std::uint32_t phone, const std::string& row_end) {
+    has_any_ = true;
     if (end_ > &block_[kBlockBytes]) flush();
     char* out = end_;
     std::ranges::copy(start_, out);  // A copy of a fixed size is much the faster.
@@ -71,6 +73,7 @@ class RowWriter {
     *end_++ = '\n';
   }
 
+  bool has_any() const { return has_any_; }
   void flush() { write_({block_.data(), std::exchange(end_, block_.data())}); }
 
  private:
@@ -79,7 +82,29 @@ class RowWriter {
   char* end_;
   std::array<char, 16> start_{};
   std::size_t start_size_ = 0;
+  bool has_any_ = false;
 };
+
+struct UncountedReport {
+  std::uint32_t phone = 0;
+  std::uint32_t host = 0;
+  Outcome outcome;
+};
+
+// In the order of the phones.
+std::vector<UncountedReport> uncounted_in(std::span<const Batch> batches,
+                                          const SegmentOutcomes& outcomes,
+                                          const PhoneAssignment& assignment) {
+  std::vector<UncountedReport> reports;
+  for (const Batch& batch : batches) {
+    for (std::uint32_t seat = 0; seat < batch.outcomes.size(); ++seat) {
+      if (outcomes.hosts[batch.host].counted_for(seat) == BatchId::of(batch)) continue;
+      reports.push_back({assignment.phone_at(batch.host, seat), batch.host, batch.outcomes[seat]});
+    }
+  }
+  std::ranges::stable_sort(reports, {}, &UncountedReport::phone);
+  return reports;
+}
 
 void refuse_damage(const Damage& damage, std::uint64_t unreported) {
   if (damage.unreadable_stores.empty() && damage.refused_reports == 0) return;
@@ -92,7 +117,7 @@ void refuse_damage(const Damage& damage, std::uint64_t unreported) {
 
 std::uint64_t export_outcomes(const RunDirectory& run,
                               const std::function<void(std::string_view text)>& write,
-                              bool with_hosts) {
+                              ExportDetail detail) {
   const Scenario& scenario = run.settings().scenario;
   ReadAhead reader(run, Extent::kWholeRun);
   std::vector<RowEnds> row_ends(scenario.groups.begin(), scenario.groups.end());
@@ -102,27 +127,39 @@ std::uint64_t export_outcomes(const RunDirectory& run,
     host_names[host] = host_name(host);
   }
   const Itinerary itinerary(scenario);
-  RowWriter rows(write, with_hosts);
+  RowWriter rows(write, detail);
+  std::optional<OutcomeReader> stores;
+  if (detail == ExportDetail::kAllReports) stores.emplace(run);
   std::uint64_t unreported = 0;
 
   for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
     const SegmentOutcomes outcomes = reader.next();
+    std::vector<UncountedReport> uncounted;
+    if (stores) uncounted = uncounted_in(stores->batches_of(segment), outcomes, assignment);
+    auto other = uncounted.begin();
     rows.start_segment(segment);
     for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
       const Group& group = scenario.groups[index];
       for (std::uint32_t phone = group.first_phone; phone < group.first_phone + group.phones;
            ++phone) {
+        const auto add_row = [&](Outcome outcome, std::uint32_t host, std::string_view counts) {
+          rows.add(phone, row_ends[itinerary.group_at(index, phone, segment)].of(outcome));
+          if (detail >= ExportDetail::kHosts) rows.add_column(host_names[host]);
+          if (stores) rows.add_column(counts);
+        };
         const HostSeat place = assignment.seat_of(phone);
         if (const std::optional<Outcome> outcome = outcomes.at(place)) {
-          rows.add(phone, row_ends[itinerary.group_at(index, phone, segment)].of(*outcome));
-          if (with_hosts) rows.add_column(host_names[place.host]);
+          add_row(*outcome, place.host, "yes");
         } else {
           ++unreported;
+        }
+        for (; other != uncounted.end() && other->phone == phone; ++other) {
+          add_row(other->outcome, other->host, "no");
         }
       }
     }
   }
-  const bool has_rows = unreported < std::uint64_t{scenario.phones()} * scenario.segments;
+  const bool has_rows = rows.has_any();
   if (has_rows) rows.flush();
   if (unreported > 0) refuse_damage(reader.damage(), unreported);
   if (!has_rows) throw BadInput(run.path().string() + " holds no outcomes");

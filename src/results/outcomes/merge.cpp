@@ -24,16 +24,15 @@ void add_circumstances(const Batch& batch, HostOutcomes& host) {
 
 // Up to kFormatOf07, present went before absent, and then the lower layer.
 void take_the_strictest(std::span<const Batch> batches, HostOutcomes& host) {
-  const auto stricter = [](Outcome first, Outcome second) {
-    return std::ranges::min(first, second, {}, [](Outcome outcome) {
-      return std::pair(outcome.absent != Absence::kPresent, outcome.layer);
+  for (std::uint32_t seat = 0; seat < batches.front().outcomes.size(); ++seat) {
+    const Batch& first = *std::ranges::min_element(batches, {}, [seat](const Batch& batch) {
+      return std::pair(batch.outcomes[seat].absent != Absence::kPresent,
+                       batch.outcomes[seat].layer);
     });
-  };
-  host.seats = batches.front().outcomes;
-  for (const Batch& batch : batches) {
-    std::ranges::transform(host.seats, batch.outcomes, host.seats.begin(), stricter);
-    add_circumstances(batch, host);
+    host.seats.push_back(first.outcomes[seat]);
+    host.counted_by_seat.emplace_back(BatchId::of(first));
   }
+  for (const Batch& batch : batches) add_circumstances(batch, host);
 }
 
 void take_by_precedence(std::span<const Batch> batches, HostOutcomes& host) {
@@ -43,6 +42,7 @@ void take_by_precedence(std::span<const Batch> batches, HostOutcomes& host) {
         batches,
         [seat](const Batch& one, const Batch& other) { return goes_before(one, other, seat); });
     const Outcome outcome = host.seats.emplace_back(first.outcomes[seat]);
+    host.counted_by_seat.emplace_back(BatchId::of(first));
     if (counted.insert(&first).second) host.missing_slots.add(first.missing_slots);
     if (first.crashed_seats.contains(seat)) host.crashed_seats.add(Range::only(seat));
     if (outcome.cause == Cause::kInDoubt) host.doubt = std::max(host.doubt, first.doubt);
@@ -53,6 +53,7 @@ void take_by_precedence(std::span<const Batch> batches, HostOutcomes& host) {
 void take(std::span<Batch> batches, HostOutcomes& host) {
   if (batches.size() == 1) {
     host.seats = std::move(batches.front().outcomes);
+    host.counted_for_all = BatchId::of(batches.front());
     add_circumstances(batches.front(), host);
   } else if (std::ranges::min_element(batches, {}, &Batch::format)->format > kFormatOf07) {
     take_by_precedence(batches, host);

@@ -15,6 +15,16 @@
 
 namespace layercast::inline results {
 
+// Tells a batch from the others of its segment.
+struct BatchId {
+  std::uint32_t host = 0;
+  IncarnationId incarnation = 0;
+  bool is_draft = false;
+
+  static BatchId of(const Batch& batch) { return {batch.host, batch.incarnation, batch.is_draft}; }
+  bool operator==(const BatchId&) const = default;
+};
+
 struct HostOutcomes {
   // By seat. Empty if the host's segment is unreported.
   std::vector<Outcome> seats;
@@ -27,6 +37,13 @@ struct HostOutcomes {
   bool is_lost = false;
   RangeSet children;       // See Batch.
   RangeSet crashed_seats;  // With their receiver, or with the host.
+  // The batch that counts: by seat if they differ, or else one for all. A gap has none.
+  std::vector<std::optional<BatchId>> counted_by_seat;
+  std::optional<BatchId> counted_for_all;
+
+  std::optional<BatchId> counted_for(std::uint32_t seat) const {
+    return counted_by_seat.empty() ? counted_for_all : counted_by_seat[seat];
+  }
 };
 
 // What the hosts measured beside the outcomes.

@@ -98,6 +98,12 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
   return outcomes;
 }
 
+std::vector<Batch> OutcomeReader::batches_of(std::uint32_t segment) {
+  std::vector<Batch> batches = peek(segment).claims.batches;
+  std::erase_if(batches, [&](const Batch& batch) { return !fits(batch, settings_); });
+  return batches;
+}
+
 // The segment's damage is counted when it is read for its own sake.
 OutcomeReader::Contents OutcomeReader::peek(std::uint32_t segment) {
   const Damage before = damage_;

@@ -35,6 +35,8 @@ class OutcomeReader {
   explicit OutcomeReader(const RunDirectory& run);
 
   SegmentOutcomes read(std::uint32_t segment);
+  // The sound ones, as their hosts wrote them, whether or not they count.
+  std::vector<Batch> batches_of(std::uint32_t segment);
 
   // One past the last segment that had a batch when the reader was made.
   std::uint32_t segments_reported() const { return rulings_->segments_reported(); }
