@@ -42,6 +42,18 @@ The order is in `src/results/outcomes/precedence.h`. Each batch is first judged 
 A host's missing slots, crashed seats and doubt now come only from the batches that count. Before, `explain` replayed a phone without the
 slots that the losing process had lacked.
 
+## Guests
+
+A stand-in reports its guests in its own batch, by their places in the home's `HandoverOrder`. That order steps through the seats by the golden
+section, so one range stands for a like share of every group. A guest's late try is only "untried", since it gets the time that is left over.
+So is a phone that its home never began.
+
+Guests have no rules of evidence of their own. They are dropped if their batch is unconfirmed or frozen, lacked slots or claims an excuse.
+That can drop a radio miss, but the home's absence is then replayed, which finds it again.
+
+A home with no batch and no gap counts as reported only if all its phones were guests. To count some would need an "unreported" for each seat
+in the tally, the costs and the export, and the verdict is `incomplete` either way.
+
 ## Cost
 
 None where a host has one batch, which is moved as before.

@@ -19,7 +19,7 @@ class ExportCommand : public Command {
  public:
   void declare(Options& options) override {
     options.required("DIR", directory_, "The --out of a simulate or a run");
-    options.flag("--hosts", hosts_, "Add a last column with the host that had the phone");
+    options.flag("--hosts", hosts_, "Add a last column with the host whose outcome counts");
     options.flag("--all", all_,
                  "Also list the reports that do not count, with `host` and `counted`");
   }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "cli/table.h"
 #include "cli/verdict_costs.h"
@@ -91,6 +92,18 @@ void add_times(std::vector<Row>& facts, const char* name, const Histogram& times
                          times.quantile_ms(0.99), times.quantile_ms(0.999), meaning)});
 }
 
+std::string stand_ins_text(const Verdict& verdict) {
+  std::set<std::uint32_t> stand_ins;
+  std::set<std::uint32_t> homes;
+  for (const auto& [hosts, segments] : verdict.stand_ins) {
+    stand_ins.insert(hosts.first);
+    homes.insert(hosts.second);
+  }
+  return fmt::format("{}: {} for {}", counted(verdict.stood_in, "outcome"),
+                     describe_hosts(std::vector(stand_ins.begin(), stand_ins.end())),
+                     describe_hosts(std::vector(homes.begin(), homes.end())));
+}
+
 void add_cluster_facts(std::vector<Row>& facts, const RunSettings& settings,
                        const Verdict& verdict) {
   const Counts& all = verdict.totals.all;
@@ -101,6 +114,7 @@ void add_cluster_facts(std::vector<Row>& facts, const RunSettings& settings,
            ? "0"
            : fmt::format("{} of the outcomes: {}", shown(share_of(all.absent, all.scheduled())),
                          listed(named_counts<Absence>(verdict.totals.absences)))});
+  if (verdict.stood_in > 0) facts.push_back({"Stood in", stand_ins_text(verdict)});
   const std::string nodes =
       verdict.knows_restarts ? counted(verdict.log.node_restarts, "node") : "unknown for nodes";
   facts.push_back(

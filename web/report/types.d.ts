@@ -272,6 +272,8 @@ interface RunReport {
   // Null if the run has no log.
   restarts: number | null;
   retried: number;
+  stood_in: number;
+  stand_ins: { host: string; for: string }[];
   // Both are null for a simulation, and the second for a run that an older release stored.
   head_start_ms: number | null;
   largest_backlog_ms: number | null;

@@ -70,6 +70,7 @@ void HostClocks::note_freeze(Batch& batch) const {
   }
   const auto frozen = frozen_.find({batch.host, batch.incarnation});
   if (frozen == frozen_.end() || !frozen->second.contains(batch.segment)) return;
+  batch.guests.clear();
   if (batch.format == kFormatOf05) return batch.mark_absent(Absence::kPaused);
   batch.mark_frozen(targets_by_seat(settings_, batch.host, batch.segment));
 }
@@ -126,6 +127,7 @@ Absence HostClocks::what_kept_readings_from(const Batch& batch, bool is_cut_off)
 void HostClocks::demand_confirmation(Batch& batch, bool is_cut_off,
                                      std::span<const Batch> segment) const {
   if (is_confirmed(batch)) return;
+  batch.guests.clear();
   const auto twin = std::ranges::find_if(
       segment, [&](const Batch& other) { return other.host == batch.host && is_confirmed(other); });
   const Absence absence = what_kept_readings_from(batch, is_cut_off);

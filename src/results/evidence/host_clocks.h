@@ -40,6 +40,7 @@ class HostClocks {
 
   // As Batch::mark_frozen(), if it may have been sealed by a clock that had stood still. A pause
   // that was only a leap of the clock, and took the place of a crash's gap, becomes that gap.
+  // Either loses its guests, as does a batch that is not confirmed.
   void note_freeze(Batch& batch) const;
 
   bool is_confirmed(const Batch& batch) const;

@@ -6,6 +6,7 @@
 #include "results/evidence/format_1/witness_rule.h"
 #include "results/evidence/format_2/cut_rule.h"
 #include "results/evidence/format_3/excuse_rule.h"
+#include "results/outcomes/stand_ins.h"
 
 namespace layercast::inline results {
 
@@ -67,10 +68,12 @@ SegmentOutcomes Rulings::on(std::uint32_t segment, SegmentClaims claims,
       return {.segment = segment, .hosts = std::vector<HostOutcomes>(settings_.hosts)};
     }
   }
+  const StandIns stand_ins(settings_.assignment(), claims.batches);
   SegmentOutcomes outcomes =
       merge(settings_, segment, std::move(claims.batches), absences_.gaps(), while_down);
   for (const Batch& batch : false_gaps) outcomes.add_figures_of(batch);
   if (lost_) add_lost_hosts(claims.towers.sightings, while_down, outcomes);
+  stand_ins.apply(outcomes);
   outcomes.of_earlier_release = !earlier.empty();
   for (const auto& [host, segments] : absences_.slow_resumes()) {
     outcomes.hosts[host].slowest_resume = std::max(outcomes.hosts[host].slowest_resume, segments);

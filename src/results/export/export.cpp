@@ -101,6 +101,13 @@ std::vector<UncountedReport> uncounted_in(std::span<const Batch> batches,
       if (outcomes.hosts[batch.host].counted_for(seat) == BatchId::of(batch)) continue;
       reports.push_back({assignment.phone_at(batch.host, seat), batch.host, batch.outcomes[seat]});
     }
+    for (const Guests& guests : batch.guests) {
+      guests.for_each(assignment.seats(guests.home), [&](std::uint32_t seat, Outcome outcome,
+                                                         bool /*has_crashed*/) {
+        if (outcomes.hosts[guests.home].counted_for(seat) == BatchId::of(batch)) return;
+        reports.push_back({assignment.phone_at(guests.home, seat), batch.host, outcome});
+      });
+    }
   }
   std::ranges::stable_sort(reports, {}, &UncountedReport::phone);
   return reports;
@@ -149,7 +156,7 @@ std::uint64_t export_outcomes(const RunDirectory& run,
         };
         const HostSeat place = assignment.seat_of(phone);
         if (const std::optional<Outcome> outcome = outcomes.at(place)) {
-          add_row(*outcome, place.host, "yes");
+          add_row(*outcome, outcomes.player_of(place), "yes");
         } else {
           ++unreported;
         }

@@ -184,6 +184,16 @@ Json streams_json(const Scenario& scenario, const Verdict& verdict) {
   return streams;
 }
 
+Json stand_ins_json(const Verdict& verdict) {
+  Json list = Json::array();
+  for (const auto& [hosts, segments] : verdict.stand_ins) {
+    list.push_back({{"host", host_name(hosts.first)},
+                    {"for", host_name(hosts.second)},
+                    {"segments", ranges_json(segments)}});
+  }
+  return list;
+}
+
 Json quantiles_json(const Histogram& times) {
   if (times.count() == 0) return nullptr;
   return {{"median", times.quantile_ms(0.5)},
@@ -283,6 +293,8 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
       {"node_restarts", if_known(verdict.log.node_restarts)},
       {"receiver_restarts", measured.receiver_restarts},
       {"slowest_resume", verdict.slowest_resume},
+      {"stood_in", verdict.stood_in},
+      {"stand_ins", stand_ins_json(verdict)},
       {"retried", measured.retried},
       {"head_start_ms", settings.simulated ? Json() : Json(whole_ms(settings.phones_head_start()))},
       {"largest_backlog_ms", verdict.knows_backlog()

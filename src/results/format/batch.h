@@ -14,6 +14,7 @@
 #include "core/phone/outcome.h"
 #include "os/clock_reading.h"
 #include "results/format/fault_record.h"
+#include "results/format/guests.h"
 #include "results/format/histogram.h"
 #include "results/format/holdup.h"
 #include "results/format/versions.h"
@@ -238,6 +239,10 @@ struct Batch {
   // its absences are only claims.
   std::vector<Outcome> outcomes;
   std::vector<PlanDigest> plans_heard;
+  // In its HandoverOrder, those of its own phones that it could not carry, and never began. They
+  // are kMissed.
+  RangeSet unplayed_places;
+  std::vector<Guests> guests;  // By home, in order.
 
   // The slots of the segment's block that had not come by its end.
   RangeSet missing_slots;

@@ -1,6 +1,7 @@
 #include "results/format/report.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "core/base/bytes.h"
@@ -79,6 +80,32 @@ std::vector<Outcome> unpack_outcomes(const wire::SealedBatch& sealed) {
     outcomes[seat].absent = static_cast<Absence>(absences[seat]);
   }
   return outcomes;
+}
+
+void pack(const Guests& guests, wire::SealedGuests& sealed) {
+  sealed.set_home(guests.home);
+  *sealed.mutable_places() = to_stored(guests.places);
+  std::ranges::transform(guests.outcomes, std::back_inserter(*sealed.mutable_outcomes()), code_of);
+  if (!guests.crashed_places.empty()) {
+    *sealed.mutable_crashed_places() = to_stored(guests.crashed_places);
+  }
+}
+
+std::vector<Guests> unpack_guests(const wire::SealedBatch& batch) {
+  std::vector<Guests> all;
+  for (const wire::SealedGuests& sealed : batch.guests()) {
+    require(all.empty() || all.back().home < sealed.home());
+    Guests& guests =
+        all.emplace_back(Guests{.home = sealed.home(),
+                                .places = from_stored(sealed.places()),
+                                .crashed_places = from_stored(sealed.crashed_places())});
+    require(guests.places.count() == sealed.outcomes().size());
+    for (const std::uint8_t code : as_bytes(sealed.outcomes())) {
+      require(code < kOutcomeCodes && outcome_of(code).cause <= Cause::kMissed);
+      guests.outcomes.push_back(outcome_of(code));
+    }
+  }
+  return all;
 }
 
 WitnessEvidence unpack_witness_evidence(const wire::SealedBatch& sealed) {
@@ -182,6 +209,8 @@ Batch unseal_batch(const Report& report) {
       .segment = report.key.segment,
       .outcomes = unpack_outcomes(sealed),
       .plans_heard = {sealed.plans_heard().begin(), sealed.plans_heard().end()},
+      .unplayed_places = from_stored(sealed.unplayed_places()),
+      .guests = unpack_guests(sealed),
       .missing_slots = from_stored(sealed.missing_slots()),
       .excuse = unpack_excuse(sealed),
       .partly_away = sealed.partly_away(),
@@ -305,6 +334,10 @@ Report seal(const Batch& batch) {
   wire::SealedBatch sealed;
   pack(batch.outcomes, sealed);
   sealed.mutable_plans_heard()->Add(batch.plans_heard.begin(), batch.plans_heard.end());
+  if (!batch.unplayed_places.empty()) {
+    *sealed.mutable_unplayed_places() = to_stored(batch.unplayed_places);
+  }
+  for (const Guests& guests : batch.guests) pack(guests, *sealed.add_guests());
   if (!batch.missing_slots.empty())
     *sealed.mutable_missing_slots() = to_stored(batch.missing_slots);
   sealed.set_excuse(static_cast<std::uint32_t>(batch.excuse));

@@ -15,6 +15,17 @@ WhileDown doubted(WhileDown while_down, Doubt doubt) {
   return while_down.outcome == kWhileDown ? WhileDown{{0, Cause::kInDoubt}, doubt} : while_down;
 }
 
+bool guests_fit(const Batch& batch, const RunSettings& settings) {
+  return std::ranges::all_of(batch.guests, [&](const Guests& guests) {
+    const auto has_a_layer_of_the_run = [&](Outcome outcome) {
+      return outcome.layer <= settings.scenario.video.most_layers();
+    };
+    return guests.home < settings.hosts && guests.home != batch.host &&
+           guests.places.without(RangeSet({0, settings.assignment().seats(guests.home)})).empty() &&
+           std::ranges::all_of(guests.outcomes, has_a_layer_of_the_run);
+  });
+}
+
 // What else a batch says of its outcomes.
 void add_circumstances(const Batch& batch, HostOutcomes& host) {
   host.missing_slots.add(batch.missing_slots);
@@ -39,8 +50,7 @@ void take_by_precedence(std::span<const Batch> batches, HostOutcomes& host) {
   std::set<const Batch*> counted;
   for (std::uint32_t seat = 0; seat < batches.front().outcomes.size(); ++seat) {
     const Batch& first = *std::ranges::min_element(
-        batches,
-        [seat](const Batch& one, const Batch& other) { return goes_before(one, other, seat); });
+        batches, goes_before, [seat](const Batch& batch) { return home_contender(batch, seat); });
     const Outcome outcome = host.seats.emplace_back(first.outcomes[seat]);
     host.counted_by_seat.emplace_back(BatchId::of(first));
     if (counted.insert(&first).second) host.missing_slots.add(first.missing_slots);
@@ -94,7 +104,7 @@ bool fits(const Batch& batch, const RunSettings& settings) {
   return (lacked.empty() || lacked.ranges().back().end <= settings.scenario.budget) &&
          batch.host < settings.hosts &&
          batch.outcomes.size() == settings.assignment().seats(batch.host) &&
-         highest <= settings.scenario.video.most_layers();
+         highest <= settings.scenario.video.most_layers() && guests_fit(batch, settings);
 }
 
 SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,

@@ -81,6 +81,11 @@ struct SegmentOutcomes {
   // What a batch tells of its process, whether or not its outcomes count.
   void add_figures_of(const Batch& batch);
 
+  // Its home, unless a stand-in's outcome counts.
+  std::uint32_t player_of(HostSeat place) const {
+    const std::optional<BatchId> batch = hosts[place.host].counted_for(place.seat);
+    return batch ? batch->host : place.host;
+  }
   // Nothing if it is unreported.
   std::optional<Outcome> at(HostSeat place) const {
     const std::vector<Outcome>& seats = hosts[place.host].seats;
@@ -88,7 +93,8 @@ struct SegmentOutcomes {
   }
 };
 
-// Whether the batch has a host of the run, that host's seats, and only the run's layers and slots.
+// Whether the batch has a host of the run, that host's seats, and only the run's layers, slots
+// and phones.
 bool fits(const Batch& batch, const RunSettings& settings);
 
 // Takes out those that stand for a gap which another batch of their host shows to be none.

@@ -3,6 +3,12 @@
 #include <tuple>
 
 namespace layercast::inline results {
+namespace {
+
+bool was_begun(const Batch& batch, std::uint32_t seat) {
+  return batch.unplayed_places.empty() ||
+         !batch.unplayed_places.contains(HandoverOrder(batch.outcomes.size()).place_of(seat));
+}
 
 Standing standing_of(const Batch& batch, std::uint32_t seat) {
   const Outcome outcome = batch.outcomes[seat];
@@ -19,7 +25,7 @@ Standing standing_of(const Batch& batch, std::uint32_t seat) {
       if (!had_the_block) break;
       return batch.crashed_seats.contains(seat) ? Standing::kSpent : Standing::kSure;
     case Cause::kMissed:
-      if (!had_the_block) break;
+      if (!had_the_block || !was_begun(batch, seat)) break;
       return Standing::kSpent;
     case Cause::kInDoubt:
       return batch.unconfirmed_hits.contains(seat) ? Standing::kUnconfirmed : Standing::kInDoubt;
@@ -30,11 +36,22 @@ Standing standing_of(const Batch& batch, std::uint32_t seat) {
   return Standing::kUntried;
 }
 
-bool goes_before(const Batch& one, const Batch& other, std::uint32_t seat) {
-  const auto place = [seat](const Batch& batch) {
-    const Outcome outcome = batch.outcomes[seat];
-    return std::tuple(standing_of(batch, seat), outcome.layer, outcome.cause, outcome.absent,
-                      batch.incarnation);
+}  // namespace
+
+Contender home_contender(const Batch& batch, std::uint32_t seat) {
+  return {standing_of(batch, seat), batch.outcomes[seat], false, batch.host, batch.incarnation};
+}
+
+Contender guest_contender(const Batch& batch, Outcome outcome, bool has_crashed) {
+  const bool is_sure = outcome.cause != Cause::kMissed && !has_crashed;
+  return {is_sure ? Standing::kSure : Standing::kUntried, outcome, true, batch.host,
+          batch.incarnation};
+}
+
+bool goes_before(const Contender& one, const Contender& other) {
+  const auto place = [](const Contender& its) {
+    return std::tuple(its.standing, its.outcome.layer, its.is_guest, its.host, its.outcome.cause,
+                      its.outcome.absent, its.incarnation);
   };
   return place(one) < place(other);
 }

@@ -1,9 +1,11 @@
 // Which outcome counts if a phone's segment was reported more than once, as when a host restarts on
-// a stale disk or by a stale clock. journal/decisions/precedence.md has the reasons.
+// a stale disk or by a stale clock, or another stands in for it. journal/decisions/precedence.md
+// has the reasons.
 //
 // The order is total, so the outcome is a pure function of the set of reports. It guarantees that:
 //
-// - nothing improves on a try that was late or crashed, and nothing else undoes a timely decode;
+// - nothing improves on the home's try if that was late or crashed, and nothing else undoes a
+// timely decode;
 // - no reported miss becomes an absence.
 #pragma once
 
@@ -15,11 +17,12 @@ namespace layercast::inline results {
 
 // The first goes before all others.
 enum class Standing : std::uint8_t {
-  // The phone had the whole block, and was late or crashed.
+  // Its home played it with the whole block, and it was late or crashed.
   kSpent,
   // The radio alone decided how far it got, by a clock that others confirm.
   kSure,
-  // It was present, and had no fair try: it lacked slots, or lay in a crash's gap.
+  // It was present, and had no fair try: it lacked slots, lay in a crash's gap or was never begun.
+  // Or it was late or crashed as a guest, which gets only the time that is left over.
   kUntried,
   kInDoubt,
   // It was absent, and still has a confirmed layer.
@@ -29,10 +32,20 @@ enum class Standing : std::uint8_t {
   kAbsent,
 };
 
-// Of a batch that the rules of evidence have judged.
-Standing standing_of(const Batch& batch, std::uint32_t seat);
+// One report of a phone's segment.
+struct Contender {
+  Standing standing = Standing::kAbsent;
+  Outcome outcome;
+  bool is_guest = false;
+  std::uint32_t host = 0;
+  IncarnationId incarnation = 0;
+};
 
-// Both are of one segment and of the seat's host. Of equal standing, the lower layer goes first.
-bool goes_before(const Batch& one, const Batch& other, std::uint32_t seat);
+// Both take a batch that the rules of evidence have judged.
+Contender home_contender(const Batch& batch, std::uint32_t seat);
+Contender guest_contender(const Batch& batch, Outcome outcome, bool has_crashed);
+
+// Of equal standing, the lower layer goes first, then the home, and then the lower host.
+bool goes_before(const Contender& one, const Contender& other);
 
 }  // namespace layercast::inline results

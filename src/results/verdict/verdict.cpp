@@ -49,6 +49,7 @@ class Evidence {
           (is_unfinished || !written_off_.contains(index))) {
         verdict_.unreported[index].add(segment);
       }
+      add_stand_ins(index, host, segment);
       if (host.is_lost) verdict_.gone[index].add(segment);
       if (host.doubt != Doubt::kNone) verdict_.doubts[host.doubt][index].add(segment);
       if (host.slowest_resume > verdict_.slowest_resume) {
@@ -69,6 +70,16 @@ class Evidence {
   }
 
  private:
+  void add_stand_ins(std::uint32_t home, const HostOutcomes& outcomes, Range segment) {
+    std::set<std::uint32_t> hosts;
+    for (const std::optional<BatchId>& batch : outcomes.counted_by_seat) {
+      if (!batch || batch->host == home) continue;
+      ++verdict_.stood_in;
+      hosts.insert(batch->host);
+    }
+    for (const std::uint32_t host : hosts) verdict_.stand_ins[{host, home}].add(segment);
+  }
+
   void add_plan(const Plan& plan) {
     const SentLayers sent(run_.settings().scenario.video, plan.allocation);
     for (std::size_t group = 0; group < shed_.size(); ++group) {

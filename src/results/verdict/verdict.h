@@ -65,6 +65,9 @@ struct Verdict {
   RangeSet cut_short;
   // The hosts that were lost with their reports, and the segments that others account for.
   std::map<std::uint32_t, RangeSet> gone;
+  // The outcomes that count and that a stand-in played, and their segments by stand-in and home.
+  std::uint64_t stood_in = 0;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, RangeSet> stand_ins;
   // The segments that have outcomes in doubt, for each reason and host.
   std::map<Doubt, std::map<std::uint32_t, RangeSet>> doubts;
   // The segments for which two plans were heard, or one that is not the stored one.

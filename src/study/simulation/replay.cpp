@@ -108,6 +108,7 @@ Replay replay(const RunDirectory& run, std::uint32_t phone, std::uint32_t segmen
   Replay result{.plan = *plan,
                 .recorded = outcomes.at(place),
                 .missing_slots = outcomes.hosts[place.host].missing_slots};
+  if (outcomes.player_of(place) != place.host) result.missing_slots = {};
   // A host that was down has no list, and its phones are present only as the air was silent.
   if (result.recorded && result.recorded->cause == Cause::kOffAir && result.missing_slots.empty()) {
     result.missing_slots.add({0, scenario.budget});

@@ -36,6 +36,9 @@ Batch eventful_batch() {
   batch.doubt = Doubt::kPauseOutOfTurn;
   batch.receiver_restarts = 2;
   batch.slowest_resume = 1;
+  batch.unplayed_places.add({7, 9});
+  batch.guests = {{3, RangeSet({1, 3}), {{2, Cause::kNone}, {0, Cause::kFailed}}, RangeSet({2, 3})},
+                  {8, RangeSet({0, 1}), {{1, Cause::kMissed}}}};
   batch.retried = 64;
   batch.busy_for = 380ms;
   batch.cpu_time = 1234567ns;
