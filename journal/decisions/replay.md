@@ -68,7 +68,8 @@ It decoded 60.5 million outcomes on the operator's 8 cores, at 220,000 a second.
 
 - The cause is capacity. A replay costs what the phone would have cost its host, and the lost hosts had 80 cores. No schedule on 8 cores keeps up.
 - The rounds on air saved nothing. The first after the trouble only notes what has arrived. The second had 2 threads for some 18 million outcomes, and
-  a round stores its work only after each 4 million, so it was stopped with none stored. At best those 25 s would have done 2% of the whole.
+  a round stored its work only after each 4 million, so it was stopped with none stored. It now stores each 100,000 for each thread, or each segment if that has more.
+  At best those 25 s would have done 2% of the whole.
 
 So the verdict is prompt only while a quarter of the operator's cores could play the absent phones in real time: about 28,000 to 50,000 for each such core.
 The cure is fewer absences, which stand-ins bring, or replays on the hosts that are left. A sample would be quick, but `kept` would then rest on an estimate.

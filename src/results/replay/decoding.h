@@ -24,6 +24,9 @@ struct ReplayJob {
 struct ReplayEffort {
   // They are started for the purpose, and so have the caller's priority.
   std::uint32_t threads = 1;
+  // Once more outcomes than this wait, they are decoded and stored, and a stop loses no more. These
+  // take 36 MB, and exceed the 1% of a whole match that can be absent without need of an excuse.
+  std::size_t most_waiting = 4'000'000;
   std::stop_token stop;
   Progress progress = no_progress;
 };

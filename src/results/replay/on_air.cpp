@@ -19,6 +19,8 @@ namespace {
 constexpr Duration kBetweenRounds = std::chrono::seconds(10);
 // Even an idle thread slows the other one of its core, and takes room in the caches.
 constexpr double kShareOfCores = 0.25;
+// A few seconds of one thread's work.
+constexpr std::size_t kOutcomesBetweenSaves = 100'000;
 
 // A thread cannot get its priority back, and could then be slow to end on a busy machine.
 void in_spare_time(const std::function<void()>& work) {
@@ -36,8 +38,9 @@ void follow(const std::stop_token& stop, const Path& run_directory) {
     try {
       if (!rounds) rounds.emplace(run_directory);
       if (!rounds->has_met_trouble()) continue;
-      const auto threads = static_cast<std::uint32_t>(this_machine().cores * kShareOfCores);
-      in_spare_time([&] { rounds->next({.threads = std::max(threads, 1U), .stop = stop}); });
+      const auto threads =
+          static_cast<std::uint32_t>(std::max(this_machine().cores * kShareOfCores, 1.0));
+      in_spare_time([&] { rounds->next({threads, threads * kOutcomesBetweenSaves, stop}); });
     } catch (const std::exception&) {
       continue;  // If the cause lasts, the verdict meets it too, and says so.
     }

@@ -5,13 +5,8 @@
 #include "core/scenario/limits.h"
 
 namespace layercast::inline results {
-namespace {
 
-// 36 MB. It is more than the 1% of a whole match that can be absent without need of an excuse.
-constexpr std::size_t kMostNoted = 4'000'000;
 static_assert(kMaxGroups <= UINT16_MAX);
-
-}  // namespace
 
 Replays::Replays(const RunDirectory& run, const Bands& bands, ReplayEffort effort)
     : run_(run),
@@ -45,7 +40,7 @@ void Replays::add(const SegmentOutcomes& outcomes, const std::optional<Plan>& pl
     }
   }
   if (!job.phones.empty()) jobs_.push_back(std::move(job));
-  if (groups_.size() > kMostNoted) settle();
+  if (groups_.size() > effort_.most_waiting) settle();
 }
 
 const std::vector<ReplayCounts>& Replays::settle() {

@@ -28,7 +28,7 @@ class Replays {
   Replays(const RunDirectory& run, const Bands& bands, ReplayEffort effort);
 
   // The bands must be turned to that segment. It only notes what the store lacks, since the promise
-  // may turn out to need no excuse, unless that takes too much memory.
+  // may turn out to need no excuse, unless too many are waiting.
   void add(const SegmentOutcomes& outcomes, const std::optional<Plan>& plan);
   // Decodes and stores all that is noted. Returns the counts so far, by group.
   const std::vector<ReplayCounts>& settle();

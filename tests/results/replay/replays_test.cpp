@@ -199,6 +199,20 @@ TEST_F(ReplaysTest, RoundsOnAirLeaveTheVerdictOnlyTheLatestSegments) {
   EXPECT_EQ(json(), with_rounds);
 }
 
+TEST_F(ReplaysTest, ALongRoundThatIsStoppedKeepsTheSegmentsThatItFinished) {
+  begin_with(0, 200, 3);
+  for (std::uint32_t segment = 0; segment < 3; ++segment) set_all(1, segment, kDown);
+  run->store(batches);
+  ReplayRounds rounds(directory().path());
+  rounds.next({});
+  std::stop_source source;
+  const auto stop_after_a_save = [&](auto...) {
+    if (exists(directory().replays_file())) source.request_stop();
+  };
+  rounds.next({.most_waiting = 50, .stop = source.get_token(), .progress = stop_after_a_save});
+  EXPECT_EQ(decoded_for_a_verdict(), 200);
+}
+
 TEST_F(ReplaysTest, ARoundThatIsStoppedStoresNothingUnfinished) {
   begin_with(0, 5000, 1);
   set_all(1, 0, kDown);
