@@ -30,7 +30,8 @@ endif()
 foreach(folder
     os results study/simulation study/sweep video
     cluster/layout cluster/net cluster/node cluster/feed cluster/store
-    cluster/receiver cluster/collector cluster/evidence cluster/tower cluster/host cluster/control
+    cluster/receiver cluster/standins cluster/collector cluster/evidence cluster/tower cluster/host
+    cluster/control
     web cli)
   add_subdirectory(src/${folder})
 endforeach()

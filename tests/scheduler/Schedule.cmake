@@ -91,7 +91,7 @@ string(JOIN "|" long_plans "Audit/(Motley|Peaky|EachSegment)" Peaks/Match Budget
 
 # Outside the core, these suites have one thread and no real clock.
 string(JOIN "|" unclocked Excuses Losses ClockEstimate Vote Leaps FeedSchedule FeedMessage Inventory
-  Pace Timetable Dispute Grid Replay)
+  Pace Timetable Dispute Grid Replay "StandIn[A-Za-z]*")
 
 # The tests of the part in src/FOLDER.
 function(schedule_unit_tests folder)

@@ -1,0 +1,1 @@
+layercast_part(standins USES layercast::layout TESTS_USE layercast::receiver)

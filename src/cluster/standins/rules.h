@@ -1,0 +1,38 @@
+// Every time and share that stand-ins go by. All nodes use these values, and only
+// bench/stand_in_survey tries others: see journal/decisions/stand-ins.md.
+#pragma once
+
+#include <cstdint>
+
+#include "os/clock.h"
+
+namespace layercast::inline standins {
+
+struct StandInRules {
+  // From one timing of a host's speed to the next, and at most from one beat to the next.
+  Duration beat = std::chrono::milliseconds(250);
+  // A beat or a vouch shows how things stand for this long. It outlasts one retransmission by TCP.
+  Duration fresh = std::chrono::milliseconds(500);
+  // A host that is silent for this long carries nothing. Those that vanished with it are no longer
+  // fresh by then, so none of them gets its phones.
+  Duration silence = std::chrono::milliseconds(750);
+
+  Duration review = std::chrono::milliseconds(100);
+  // A collector leaves a hole for this long to each lower-numbered one that it hears of.
+  Duration stagger = std::chrono::milliseconds(250);
+  // A host is relied on once it has carried the same seats for this long.
+  Duration probation = std::chrono::seconds(5);
+
+  // A host drops what took longer than this from its beat to the collector and back.
+  Duration order_life = std::chrono::seconds(1);
+  Duration vouch_life = std::chrono::milliseconds(400);
+
+  // The share of a host's speed that it offers. It sheds phones only above the whole of it.
+  double fill = 0.95;
+  // A home's seats go in pieces of this part, so that no stand-in is full while others idle.
+  std::uint32_t pieces = 8;
+  // The hosts that take turns to pass on each vouch. 0 sends no vouches.
+  std::uint32_t couriers = 4;
+};
+
+}  // namespace layercast::inline standins

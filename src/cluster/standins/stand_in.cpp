@@ -1,0 +1,93 @@
+#include "cluster/standins/stand_in.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/base/error.h"
+
+namespace layercast::inline standins {
+
+StandIn::StandIn(const Homes& homes, std::uint32_t host, std::uint64_t incarnation,
+                 std::uint32_t speed, Instant now, const StandInRules& rules)
+    : homes_(homes),
+      rules_(rules),
+      host_(host),
+      seats_(homes.seats_of(host)),
+      incarnation_(incarnation),
+      timings_{speed, speed, speed},
+      timed_at_(now),
+      steady_since_(now) {
+  speeds_.fill(speed);
+  fit(now);
+}
+
+void StandIn::note_speed(std::uint32_t phones, Instant now) {
+  timings_ = {phones, timings_[0], timings_[1]};
+  std::shift_right(speeds_.begin(), speeds_.end(), 1);
+  speeds_[0] = speed();
+  const bool stood_still = now - std::exchange(timed_at_, now) > rules_.fresh;
+  if (stood_still) steady_since_ = now;
+  fit(now);
+}
+
+void StandIn::set_able(bool is_able, Instant now) {
+  if (std::exchange(is_able_, is_able) == is_able) return;
+  steady_since_ = now;
+  ++version_;
+}
+
+bool StandIn::obey(const GuestOrder& order, Instant now) {
+  if (order.run != homes_.run || order.incarnation != incarnation_ || order.version != version_ ||
+      now - order.host_time > rules_.order_life) {
+    return false;
+  }
+  if (!homes_.allow(host_, order.guests)) throw BadInput("an order does not fit the run's deal");
+  // Of two copies, the one that has been played for longer is then kept.
+  if (order.guests.count() > guests_.count()) steady_since_ = now;
+  guests_ = order.guests;
+  plays_ = std::min(order.plays, seats_);
+  ++version_;
+  fit(now);
+  return true;
+}
+
+HostBeat StandIn::beat(Instant now) const {
+  return {.run = homes_.run,
+          .incarnation = incarnation_,
+          .version = version_,
+          .host_time = now,
+          .is_able = is_able_,
+          .is_steady = now - steady_since_ >= rules_.probation && now - timed_at_ <= rules_.fresh,
+          .carries = carries_,
+          .plays = plays_,
+          .room = std::max(usable(std::ranges::min(speeds_)), seats_) - seats_,
+          .guests = guests_};
+}
+
+bool StandIn::passes_on(const Vouch& vouch, Instant now) const {
+  return vouch.run == homes_.run && now - vouch.host_time <= rules_.vouch_life;
+}
+
+// The median.
+std::uint32_t StandIn::speed() const {
+  const auto [low, high] = std::minmax(timings_[0], timings_[1]);
+  return std::clamp(timings_[2], low, high);
+}
+
+std::uint32_t StandIn::usable(std::uint32_t phones) const {
+  return static_cast<std::uint32_t>(rules_.fill * phones);
+}
+
+// Between what it offers and its speed nothing moves, so the timings' noise moves no phone.
+void StandIn::fit(Instant now) {
+  const std::uint32_t affordable = std::min(usable(speed()), seats_);
+  const std::uint32_t carries = carries_ > speed() ? affordable : std::max(carries_, affordable);
+  if (std::exchange(carries_, carries) != carries) steady_since_ = now;
+  plays_ = std::max(plays_, carries_);
+
+  if (guests_.empty() || (carries_ == seats_ && seats_ + guests_.count() <= speed())) return;
+  guests_.keep_at_most(usable(speed()) - affordable);
+  ++version_;
+}
+
+}  // namespace layercast::inline standins

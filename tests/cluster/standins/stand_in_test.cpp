@@ -1,0 +1,148 @@
+#include "cluster/standins/stand_in.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/standins/decider.h"
+#include "core/base/error.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The first host, which has the time for 200 phones.
+struct StandInHost : testing::Test {
+  StandInHost() { host.set_able(true, now); }
+
+  GuestOrder order_of(SeatStretch stretch) const {
+    GuestOrder order{homes.run, 9, host.beat(now).version, now, 100, {}};
+    order.guests.add(stretch);
+    return order;
+  }
+
+  void time(std::uint32_t phones, int times) {
+    for (int i = 0; i < times; ++i) host.note_speed(phones, now += 250ms);
+  }
+
+  const Homes homes{.run = 7, .seats = {100, 100, 300}, .machines = {0, 0, 1}};
+  Instant now{10s};
+  StandIn host{homes, 0, 9, 200, now};
+};
+
+TEST_F(StandInHost, TakesNoMoreThanItHasTimeFor) {
+  EXPECT_EQ(host.beat(now).room, 90);
+  ASSERT_TRUE(host.obey(order_of({2, {0, 300}}), now));
+  EXPECT_EQ(host.guests().count(), 90);
+}
+
+TEST_F(StandInHost, ShedsGuestsBeforeItsOwnAndNothingForOneStrayTiming) {
+  ASSERT_TRUE(host.obey(order_of({2, {0, 90}}), now));
+  time(10, 1);
+  time(190, 3);
+  EXPECT_EQ(host.guests().count(), 90);
+  time(160, 2);
+  EXPECT_EQ(host.guests().count(), 52);
+  EXPECT_EQ(host.beat(now).carries, 100);
+  time(60, 2);
+  EXPECT_TRUE(host.guests().empty());
+  EXPECT_EQ(host.beat(now).carries, 57);
+}
+
+TEST_F(StandInHost, SkipsOnlySeatsThatItCannotCarryAndOthersHave) {
+  time(60, 2);
+  EXPECT_EQ(host.own_places(), 100);
+  GuestOrder order = order_of({2, {0, 10}});
+  order.plays = 0;
+  ASSERT_TRUE(host.obey(order, now));
+  EXPECT_EQ(host.own_places(), 57);
+  EXPECT_TRUE(host.guests().empty());
+  time(200, 2);
+  EXPECT_EQ(host.own_places(), 100);
+}
+
+TEST_F(StandInHost, ObeysOneOfTwoRivalsAndNothingStale) {
+  const GuestOrder order = order_of({2, {0, 10}});
+  GuestOrder of_another_process = order;
+  ++of_another_process.incarnation;
+  GuestOrder of_another_run = order;
+  ++of_another_run.run;
+  const GuestOrder rival = order_of({2, {10, 30}});
+  EXPECT_FALSE(host.obey(of_another_process, now));
+  EXPECT_FALSE(host.obey(of_another_run, now));
+  EXPECT_FALSE(host.obey(order, now + 1001ms));
+  EXPECT_TRUE(host.obey(order, now + 1s));
+  EXPECT_FALSE(host.obey(rival, now + 1s));
+  EXPECT_TRUE(host.guests() == order.guests);
+}
+
+TEST_F(StandInHost, IsNotSteadyAfterAPauseOrWithoutTheFeed) {
+  time(200, 19);
+  EXPECT_FALSE(host.beat(now).is_steady);
+  time(200, 1);
+  EXPECT_TRUE(host.beat(now).is_steady);
+  now += 1s;
+  EXPECT_FALSE(host.beat(now).is_steady);
+  time(200, 20);
+  EXPECT_FALSE(host.beat(now).is_steady);
+  time(200, 1);
+  EXPECT_TRUE(host.beat(now).is_steady);
+  host.set_able(false, now);
+  host.set_able(true, now);
+  EXPECT_FALSE(host.beat(now).is_steady);
+}
+
+TEST_F(StandInHost, IsNotSteadyWithNewGuests) {
+  ASSERT_TRUE(host.obey(order_of({2, {0, 20}}), now));
+  time(200, 20);
+  ASSERT_TRUE(host.obey(order_of({2, {0, 10}}), now));
+  EXPECT_TRUE(host.beat(now).is_steady);
+  ASSERT_TRUE(host.obey(order_of({2, {0, 20}}), now));
+  EXPECT_FALSE(host.beat(now).is_steady);
+}
+
+TEST_F(StandInHost, PassesOnNoStaleVouch) {
+  const Vouch vouch{.run = homes.run, .host_time = now};
+  EXPECT_TRUE(host.passes_on(vouch, now + 400ms));
+  EXPECT_FALSE(host.passes_on(vouch, now + 401ms));
+}
+
+// Hosts 1 and 2 both have the first `places` of host 0's ten, which the first collector vouches
+// for.
+std::size_t orders_for_copies_of(std::uint64_t places) {
+  const Homes homes{.seats = {10}};
+  HostBeat beat{.is_able = true, .is_steady = true, .room = 10};
+  beat.guests.add(SeatStretch{0, {0, places}});
+  Decider decider(homes, 1, Instant());
+  std::size_t orders = 0;
+  for (Instant now; now < Instant(1s); now += 100ms) {
+    beat.host_time = now;
+    decider.hear(1, beat, now);
+    decider.hear(2, beat, now);
+    decider.hear(1, Vouch{.collector_time = now, .covered = {1}}, now);
+    for (const MessageToHost& sent : decider.review(now)) {
+      if (std::holds_alternative<GuestOrder>(sent.message)) ++orders;
+    }
+  }
+  return orders;
+}
+
+TEST(StandInCollector, ReleasesACopyOnlyIfItVouchesForTheHome) {
+  EXPECT_EQ(orders_for_copies_of(10), 1);
+  EXPECT_EQ(orders_for_copies_of(5), 0);
+}
+
+TEST_F(StandInHost, AndItsCollectorRefuseSeatsThatItMayNotPlay) {
+  Decider decider(homes, 0, now);
+  for (const SeatStretch stretch : {SeatStretch{0, {0, 1}}, SeatStretch{1, {0, 1}},
+                                    SeatStretch{2, {0, 301}}, SeatStretch{3, {0, 1}}}) {
+    const GuestOrder order = order_of(stretch);
+    EXPECT_THROW(static_cast<void>(host.obey(order, now)), BadInput);
+    HostBeat beat = host.beat(now);
+    beat.guests = order.guests;
+    EXPECT_THROW(decider.hear(0, beat, now), BadInput);
+  }
+  EXPECT_THROW(decider.hear(0, order_of({2, {0, 1}}), now), BadInput);
+}
+
+}  // namespace
+}  // namespace layercast
