@@ -24,3 +24,12 @@ layercast_bench(batch_times layercast::results CLI11::CLI11)
 
 layercast_bench(collector_bench layercast::collector CLI11::CLI11)
 target_include_directories(collector_bench PRIVATE ../tests)
+
+layercast_bench(stand_in_survey layercast::standins layercast::receiver CLI11::CLI11 fmt::fmt)
+foreach(file mishaps playing_record simulated_match)
+  target_sources(stand_in_survey PRIVATE ../tests/cluster/standins/${file}.cpp)
+endforeach()
+target_include_directories(stand_in_survey PRIVATE ../tests)
+
+layercast_bench(beat_bench layercast::standins layercast::node CLI11::CLI11)
+target_include_directories(beat_bench PRIVATE ../tests)
