@@ -1,0 +1,177 @@
+# Stand-ins: phones that outlive their machine
+
+**Nothing calls this code yet, and no real phone has moved.** `src/cluster/standins` has the messages and the two state machines, tested in virtual time. The last section says how to wire them in.
+
+## The problem
+
+Phones are dealt once. A lost machine's are gone for the rest of the match, a slowed machine's miss while others idle (case V101), and a machine that arrives gets none. So sizing
+must distrust every machine. Yet phones keep no state and every host holds every block, so only an order has to travel.
+
+While there is room, no phone may be out for more than two segments, or 2 s if that is longer. Phones go home when they can, a calm match moves none, no host takes more than it has
+time for, and nothing about a phone's losses steers a move. A collector must stay under half a core at 5,000 hosts.
+
+The first deal gives each phone its *home* for good, and a *stand-in* plays others' phones as *guests*. Two hosts may play one phone, and the [precedence](precedence.md) picks
+the outcome that counts. So a wrong order can only waste room, and nobody needs consensus.
+
+## Who decides
+
+The second and third rows come from models in Python, with 100 of 1,000 hosts lost at 85% load. None of the first three was built.
+
+| Option | Finding |
+|---|---|
+| A log of deals in the store | Not modelled. The store can be out for 4 s just when a zone's hosts vanish, and hosts cannot read it. |
+| Fixed lists of backups, and no decider | 16 backups for each host left 27% of the lost phones unplayed, and 68 left 10%. Each backup is another link. |
+| Collectors elect the one that hears most hosts, and hosts stick to the better of two | Two segments, but three if the elected one lags by 300 ms, and **seven** if one is cut from its peers and from 30% of the hosts. It takes those for lost, and fills all the room with them. |
+| **All three decide, and vouch for what they hear** | Built. |
+
+We set out to mend the election, by having hosts pass the collectors' standings on. But a count of hosts does not help where no collector hears all, as in a rolling restart of the collectors.
+So the message became a *vouch*: a bit for each home whose seats the collector hears carried. A collector leaves such a home alone. With that the election had nothing left to do,
+and it went, with the hosts' ranking of collectors and any link between collectors. What remains is in [`decider.h`](../../src/cluster/standins/decider.h):
+
+- Collector 2 leaves a hole to collector 1 for 250 ms, and collector 3 to both. So one that lags, or hears only full hosts, delays a move by that much and no more.
+- An order names all of a host's guests, and holds only for the version of its state that the collector saw. Of two rival orders the host takes the first, and a repeat does nothing.
+- Orders and vouches echo the host's clock, so the host drops what comes from a collector that was paused or is far behind. No two clocks are compared.
+- The host says whether it has been steady for 5 s. So a collector needs no history, and all three agree on which of two copies to release.
+- A collector gives guests only to a host that it has heard for 500 ms, by when that host has brought the others' vouches. One rule thus covers a start, a pause and a healed cut.
+- A host that loses the feed or says goodbye keeps playing, and only stops claiming its phones. An outage of both towers then undoes no placement.
+- A slow home skips the seats that others have, and plays the rest as today. The plan had it play uncovered seats last, which needs a second order of play and gains nothing once they are covered.
+
+A host's speed is the median of three timings of a made-up cohort. It offers 95% of that, and sheds only above 100%.
+
+## What the simulation shows
+
+`tests/cluster/standins/simulated_match.h` runs the real state machines and the real bytes, on links that delay and retransmit as TCP does. It has no feed, receivers or reports, so it
+says nothing of counting. `playing_record.h` lists how it errs against the design. These are 100 seeds of each of the 48 mishaps in `mishaps.cpp`, with 100 hosts that are mostly 80% full,
+segments of 1 s, and timings within 2%:
+
+```sh
+cmake --build build --target stand_in_survey && build/bench/stand_in_survey --seeds 100 --strays 0
+```
+
+| Mishaps | Most segments out |
+|---|---|
+| 9 that are harmless: calm, or collectors that restart, pause or hear only some hosts | 0, and no phone moved |
+| 34 with room: hosts vanish, restart, pause, slow, say goodbye, are cut off or join, also while collectors are lost, lag or are half connected | 2, or 5 of 250 ms |
+| All collectors lag by 150 ms each way | 3, in 1 seed |
+| More hosts vanish within 1.5 s | 3, in 18 seeds |
+| All collectors restart just before | 3, in 32 seeds |
+| All collectors lag by 300 ms each way | 5, and over 2 in 85 seeds |
+
+**The last four miss the limit.** No host ever exceeded its speed, and every phone was played in the end. Another 100 seeds with 40 hosts gave the same, but for the one seed.
+So did two seeds of five mishaps with 5,000 hosts, where the loss of a tenth took 4,110 orders. After 2,000 storms of 40 faults, with a fifth of the messages lost and as many repeated,
+the guests were exactly the lost host's phones.
+
+### What each rule gains
+
+These have 50 seeds. A tenth of the hosts hold about 2,000 phones.
+
+| Without | Mishap | Then | With it |
+|---|---|---|---|
+| Vouches (`--couriers 0`) | One collector misses 30% of the hosts, and none is lost | 271,596 moves | 0 |
+| | No collector hears all, and a tenth vanish | 14 segments out | 2 |
+| The wait for lower numbers (`--stagger-ms 0`) | A third vanish | 7,222 moves, 495 orders | 6,600 and 191 |
+| Stepping in (`--stagger-ms 100000`) | The first collector hears 5%, and a tenth vanish | Out for good | 2 segments |
+| Pieces (`--pieces 1`) | A third vanish | 66 orders, and stand-ins filled to the brim. The same 2 segments. | 191 orders |
+| Room by the least of eight speeds | A tenth vanish, with timings within 5% | 3 segments in 1 seed, 2,065 moves | 2 segments, 1,992 moves |
+| Four beats a second (`--beat-ms 500 --fresh-ms 750 --silence-ms 1250`) | The 34 with room | 6 of them reach 3 segments | None does |
+
+Pieces gain nothing that this simulation can see. We keep them for the slack, since real work is less even than its own.
+
+### What it caught
+
+- **A collector that woke released the guests of dead hosts.** It read their last beats from its backlog, took them for new, and half as many phones again were moved. Checking the order's age did
+  not help, since the stand-in's beat really was new. Now only a host whose beats have come for 500 ms counts against a copy.
+- **The newer of two copies could be kept,** just before a deadline that it could not meet. That cost a third segment in 1 seed of 100. A host that gains guests is now on probation.
+- **Just after a cut, a collector sent its vouches to hosts that it no longer reached,** and moved 12 phones a run by mistake. The host that it heard last now takes one too.
+- We first expected all to be at rest 7 s after the last loss. Probations can follow each other, and a host that joins is dealt to by all three collectors at once, so it takes up to 12 s.
+  Two tests now allow for that. The storms' load also went from 80% to 75%, since noisy timings left a few seeds without room.
+
+### Limits
+
+- **All rests on the timings of a host's speed, and no real ones were taken.** Within 5% they are harmless. Within 10% a calm match still moves nothing, but the room shrinks, and a tenth's loss at 80%
+  is no longer covered in time in 10 seeds of 50. If one timing in 100 is a stray, a calm run of 22 s moves 293 of 20,000 phones and loses no outcome. With one in 1,000 it moves 8.
+- A calm match on links that lose 1% of their messages moves 9 phones in that time, and at 5% it moves 166. Those are played twice for a moment.
+- Where no collector hears all hosts, 6% more phones moved than were lost. In 63 seeds of 100 some copies stayed, since no collector could release them until room ran short.
+- The arithmetic lets machines be 85.5% full if a tenth may be lost. That leaves nothing for noise. The tests cover 83%.
+
+## A collector's CPU
+
+| At 5,000 hosts | Share of a core |
+|---|---|
+| The decider and the parser, calm | 0.7% |
+| The same, when a third vanish. The longest review took 7 ms. | 2.3% |
+| With real TLS links over loopback, and four beats a second | 43 to 46% |
+| The same, with the beats of each 20 ms sent together | 37 to 39% |
+| Two beats a second, and the same sent together | 33 to 36%, and 24 to 26% |
+| One beat a second | 24 to 28% |
+| No beats: idle links and the reviews | 11 to 12% |
+| [A prototype](../patches/stand-ins-datagrams.patch) that reads four beats a second from one UDP socket, every 5 ms, and decrypts each with its host's key | 3 to 4%, without the parser and decider |
+
+The first two rows are from `stand_in_survey --hosts 5000 --seats 1000`. The rows with links are three rounds of `beat_bench --hosts 5000`, on two cores of a busy machine. Over loopback the sender pays for
+part of the receiver's kernel time.
+
+**Deciding is cheap, and the links are not.** Beats over TLS add a third of a core, or 16 µs each. Reports already take 8 to 11% for [each thousand hosts](collectors.md), so **a collector would miss its
+half core**, and beating half as often neither mends that nor keeps the limit on outages. We had planned to use the reports' links for everything. Instead the regular beats should be datagrams to one
+socket, once there are over about 1,000 hosts. Even then the reports' own cost must fall. That was not studied here.
+
+## How to wire it in
+
+Each step can land alone, and 1 to 3 change no run. Paths are below `src/`, and those of steps 2 to 4 below `src/cluster/`.
+
+### 1. Settings and stored records
+
+Guests travel in their stand-in's ordinary batch, so spools, acknowledgements and fetching do not change. `Batch::guests`, `Batch::unplayed_places`, the `HandoverOrder` of places,
+their precedence and `stood_in` were written separately, and come first: see [the precedence](precedence.md). That leaves:
+
+| File | Change |
+|---|---|
+| `core/scenario/run_settings.*` | Add `stand_ins`, and `machines` as in `Homes`. Runs without them have none. |
+| `results/format/guests.*` | Move `HandoverOrder` to `core/scenario`, since receivers need it and do not link `results`. |
+| `results/outcomes/merge.cpp` | `fits()` must admit a host beyond `settings.hosts`, which has guests and no seats. |
+| `results/evidence/{gaps,lost_hosts,slow_resumes}.cpp`, `cluster/control/run/collection.cpp` | They go by `settings.hosts`. A host that joined must not be out of range, and the operator must wait for its last batch. |
+| `results/outcomes/outcome_reader.cpp` | In a run with `stand_ins`, a damaged batch may have had guests, so their homes are unreported too. Writing off a lost home must keep its guests. |
+
+### 2. Guest receivers
+
+| File | Change |
+|---|---|
+| `receiver/ring.*` | Each frame gains the host's `own_places`, fixed at the opening, and a list of guests' stretches that only grows while the segment is open. A guest's index is its position in that list. A release marks its entry. Bound the list, and let the host offer no more room once it is full. |
+| `receiver/phone_share.h`, `cohorts.*` | `Pass` skips a seat whose place is not below `own_places`. A guest receiver takes every n-th index of the list. |
+| `receiver/guest_receiver.{h,cpp}`, new | As `Receiver`, over that list, with the same `Player`. It plays only whole blocks, and looks at the list again when the bell rings, so that an order counts for the open segment. It sleeps while it has no guests. |
+| `receiver/wave_lane.*` | A guest enters only while no home receiver waits with that segment or an earlier one. Hosts with guest receivers need lanes even with one wave. |
+| `receiver/result_table.*`, `invocation.*`, `program/main.cpp` | One guest receiver for each of the host's cores, numbered after its own. Their tables have columns for the most room that the host will offer. |
+| `host/receivers/{starter,receiver_pool,receiver_process}.*` | Start them with the run. Their crash marks only guests, and counts towards neither `slowest_resume` nor readiness. `reached()` must include them while the segment has guests, or `HostRun` seals too early. `enter_outcomes()` fills `Batch::guests`. It lists as unplayed **every own place with no result** while the host carries fewer than all. Otherwise those are `missed` on a whole block, which undoes the stand-in's decode. |
+| `host/host_run.cpp`, `timeliness.cpp` | Guests' decodes count towards the last decode and `unconfirmed`. A pause, a freeze or missing slots drop them, and drafts have none. |
+| `control/sizing/capacity.cpp` | Count their processes and memory. |
+
+Test it with scripted guests: the home's phones are unchanged, and the guests equal `simulate`.
+
+### 3. A host's speed
+
+`host/speed_probe.{h,cpp}`, new, times a fixed, made-up cohort four times a second, at the receivers' priority and on a thread of its own. The phones that fit a frame are the
+dealer's room for this host, scaled by that timing against the trial's. Real lateness must not enter, since it depends on losses.
+Measure first how the probe behaves beside the host's own busy receivers: they must not read as a slow machine. This is the least certain step. Until it is done, pass the dealer's
+figure as a constant. That covers every fault but a slow machine.
+
+### 4. Links
+
+| File | Change |
+|---|---|
+| `collector/reconcile.proto`, `messages.*`, `exchange.*` | `ReportMessage` gains `bytes stand_in`. `Exchange` hands it to a callback before `receive()`, and can send one. New links would double a restarted collector's handshakes. |
+| `collector/reporter.*` | Sends to all collectors or to all but one, and passes on what comes. |
+| `collector/dispatch.{h,cpp}`, new, and `collector.cpp` | Holds the `Decider` of the newest run with `stand_ins` in the `Catalogue`, which needs an accessor. It is made at that run's first beat. `review()` already runs every 100 ms. Send on the host's newest open link in `writers_`, and call `lose()` when its last has closed. Only hosts may beat, and `BadInput` drops the link. A failing disk must not stop it. |
+| `host/guest_desk.{h,cpp}`, new, and `host.cpp` | Holds the `StandIn` from `begin()` to the run's end, with the probe's timer, and beats after each call. It is able while its receivers are ready and `FeedFailures::is_behind()` is false, and until `leave()`. It copies `own_places()` and `guests()` to the ring. A host with no seats no longer `only_relays_` if the run has stand-ins. |
+| `control/deal/dealer.cpp`, `../cli/run_command.cpp` | `--stand-ins` and `--survive`. `machines` comes from `machines_of()`, and is empty for `always`. With one machine, `auto` is off. |
+
+That is enough for about 1,000 hosts. Beyond them, add `net/beat_socket.{h,cpp}`: one UDP socket on each collector, read with `recvmmsg` every few milliseconds, with each host's key taken from its
+link as `datagram_session` does. That class has a descriptor for each link, so it would not do. Only the timer's beats go that way, and all go over the link where datagrams do not get through.
+The state machines already bear lost and reordered messages, but one lost beat makes a gap of just `fresh`. So give the simulation true losses of beats first, and choose `fresh` and `silence` again.
+
+Vouches make a collector speak to a few hosts unasked, which `Reporter::listen()` will count as hearing it. That is true evidence, but the fault suite must confirm that no rule
+counted on the silence.
+
+### 5. Real tests
+
+A twin with `--stand-ins always` for a dozen schedules: one for each of the simulation's main mishaps. Planted bugs: a guest counted beside its home, a guest that overrules
+a late try, and an unplayed place whose cohort was begun. The judge in `tests/promises/judge` must learn guests, and `docs/internals` needs a page. Then case V101, which also needs `--fit` to fill under half of two machines. It allows no miss at all,
+so the head start must absorb the 0.75 s or so that a slow host takes to shed. The simulation has no head start, and loses up to two segments there.
