@@ -1,1 +1,1 @@
-layercast_part(collector USES layercast::node layercast::results)
+layercast_part(collector USES layercast::node layercast::results layercast::standins)

@@ -18,7 +18,10 @@ Exchange::Exchange(Archive& archive, std::unique_ptr<Link> link)
   };
   const auto received = [this](std::string_view bytes) {
     try {
-      receive(parse_report_message(bytes));
+      ReportMessage message = parse_report_message(bytes);
+      const auto* stand_in = std::get_if<StandInBytes>(&message);
+      if (stand_in == nullptr || !stand_in_handler_) return receive(std::move(message));
+      stand_in_handler_(parse_stand_in_message(stand_in->bytes));
     } catch (const BadInput& error) {
       spdlog::error("dropping the reports link with {}: {}", peer(), error.what());
       link_->drop();

@@ -13,8 +13,12 @@
 #include "cluster/collector/archive.h"
 #include "cluster/collector/messages.h"
 #include "cluster/net/network.h"
+#include "cluster/standins/messages.h"
 
 namespace layercast::inline collector {
+
+// If it throws BadInput, the link is dropped.
+using StandInHandler = std::function<void(StandInMessage)>;
 
 // What both ends do with their link. It may be dialled or accepted.
 class Exchange {
@@ -30,6 +34,10 @@ class Exchange {
 
   // What the other end has said that it holds, since the link last opened.
   const Inventory& peer_holds() const { return peer_holds_; }
+
+  // Without a handler, such a message is out of place.
+  void on_stand_in(StandInHandler handler) { stand_in_handler_ = std::move(handler); }
+  void send_stand_in(const StandInMessage& message) { send(StandInBytes{serialize(message)}); }
 
  protected:
   Exchange(Archive& archive, std::unique_ptr<Link> link);
@@ -58,6 +66,7 @@ class Exchange {
   std::unique_ptr<Link> link_;
   std::shared_ptr<bool> opening_ = std::make_shared<bool>();
   Inventory peer_holds_;
+  StandInHandler stand_in_handler_;
 };
 
 class Giver final : public Exchange {

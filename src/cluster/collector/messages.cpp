@@ -94,6 +94,8 @@ struct MessageWriter {
       entry.set_reason(refusal.reason);
     }
   }
+
+  void operator()(const StandInBytes& message) const { out.set_stand_in(message.bytes); }
 };
 
 }  // namespace
@@ -113,6 +115,7 @@ ReportMessage parse_report_message(std::string_view bytes) {
   if (in.has_inventory()) return read(in.inventory());
   if (in.has_delivery()) return read(in.delivery());
   if (in.has_receipt()) return read(in.receipt());
+  if (in.has_stand_in()) return StandInBytes{in.stand_in()};
   throw BadInput("a message is of an unknown kind");
 }
 

@@ -35,7 +35,12 @@ struct Receipt {
   std::vector<Refusal> refused;
 };
 
-using ReportMessage = std::variant<Offer, Inventory, Delivery, Receipt>;
+// A StandInMessage, which shares the link.
+struct StandInBytes {
+  std::string bytes;
+};
+
+using ReportMessage = std::variant<Offer, Inventory, Delivery, Receipt, StandInBytes>;
 
 std::string serialize(const ReportMessage& message);
 

@@ -339,6 +339,13 @@ AnswerTimes Reporter::connected_at() const {
   return times;
 }
 
+void Reporter::send_stand_in(const StandInMessage& message) {
+  const auto* vouch = std::get_if<Vouch>(&message);
+  for (std::size_t i = 0; i < collectors_.size(); ++i) {
+    if (vouch == nullptr || vouch->collector != i) collectors_[i]->send_stand_in(message);
+  }
+}
+
 void Reporter::listen() {
   const Instant now = BootClock::now();
   const auto waiting = sealed_at_.find(uncollected_);
@@ -445,6 +452,9 @@ void Reporter::dial_collectors() {
         Giver::Options{kOfferPeriod, kReportsPerDelivery, heard, /*only_when_owing=*/true,
                        [this] { return is_tower() ? perhaps_forgotten() : std::nullopt; },
                        /*is_eager=*/is_tower()}));
+    collectors_.back()->on_stand_in([this](StandInMessage message) {
+      if (stand_in_handler_) stand_in_handler_(std::move(message));
+    });
   }
 }
 

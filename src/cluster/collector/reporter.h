@@ -127,6 +127,11 @@ class Reporter {
   // Their Link::connected_at().
   AnswerTimes connected_at() const;
 
+  // To each collector within reach. A vouch does not go back to the one that made it.
+  void send_stand_in(const StandInMessage& message);
+  // In place of the last. While it is empty, such messages are dropped.
+  void on_stand_in(StandInHandler handler) { stand_in_handler_ = std::move(handler); }
+
   // For a host, several times a second.
   void listen();
   // The collectors, apart from this node, that it has heard without a break since.
@@ -219,6 +224,7 @@ class Reporter {
   std::vector<Incarnation> unanswered_;  // Marks that were made before it could tell who is silent.
   Hearing listening_;                    // The calls of listen() since the last break.
 
+  StandInHandler stand_in_handler_;
   bool spool_was_open_ = false;
   Archive spool_;
   std::vector<std::unique_ptr<Giver>> collectors_;

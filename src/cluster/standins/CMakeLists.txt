@@ -1,1 +1,1 @@
-layercast_part(standins USES layercast::layout TESTS_USE layercast::receiver)
+layercast_part(standins USES layercast::layout layercast::scenario TESTS_USE layercast::receiver)

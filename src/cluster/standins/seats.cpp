@@ -50,4 +50,13 @@ bool Homes::allow(std::uint32_t host, const GuestSeats& guests) const {
   });
 }
 
+Homes homes_of(const RunSettings& settings) {
+  Homes homes{.run = settings.id, .machines = settings.machines};
+  const PhoneAssignment assignment = settings.assignment();
+  for (std::uint32_t host = 0; host < settings.hosts; ++host) {
+    homes.seats.push_back(assignment.seats(host));
+  }
+  return homes;
+}
+
 }  // namespace layercast::inline standins

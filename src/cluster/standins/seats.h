@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/base/ranges.h"
+#include "core/scenario/run_settings.h"
 
 namespace layercast::inline standins {
 
@@ -54,5 +55,7 @@ struct Homes {
   // Whether these places exist, and the host may play them.
   bool allow(std::uint32_t host, const GuestSeats& guests) const;
 };
+
+Homes homes_of(const RunSettings& settings);
 
 }  // namespace layercast::inline standins

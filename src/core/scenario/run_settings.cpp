@@ -328,12 +328,13 @@ void read_deal(const Setting& document, RunSettings& settings) {
   settings.deal = std::make_shared<const Deal>(std::move(cards));
 }
 
-std::vector<std::uint32_t> read_sharing(const Setting& list, std::uint32_t hosts) {
-  std::vector<std::uint32_t> sharing;
-  if (!list) return sharing;
-  for (const Setting& count : list.list(hosts)) sharing.push_back(count.whole(1, hosts));
-  if (sharing.size() != hosts) list.refuse("lacks some of the run's hosts");
-  return sharing;
+std::vector<std::uint32_t> read_by_host(const Setting& list, std::uint32_t hosts,
+                                        std::uint32_t least, std::uint32_t most) {
+  std::vector<std::uint32_t> numbers;
+  if (!list) return numbers;
+  for (const Setting& number : list.list(hosts)) numbers.push_back(number.whole(least, most));
+  if (numbers.size() != hosts) list.refuse("lacks some of the run's hosts");
+  return numbers;
 }
 
 RunSettings read_settings(const Setting& document) {
@@ -348,7 +349,11 @@ RunSettings read_settings(const Setting& document) {
                        .receivers_per_host = document["receivers_per_host"].whole(1, kMaxPhones),
                        .planner_hint = document["planner_hint"].text()};
   read_deal(document, settings);
-  settings.sharing = read_sharing(document["sharing"], settings.hosts);
+  settings.sharing = read_by_host(document["sharing"], settings.hosts, 1, settings.hosts);
+  settings.stand_ins = document["stand_ins"] && document["stand_ins"].flag();
+  constexpr std::uint32_t kAny = std::numeric_limits<std::uint32_t>::max();
+  settings.machines = read_by_host(document["machines"], settings.hosts, 0, kAny);
+  settings.rooms = read_by_host(document["rooms"], settings.hosts, 0, kAny);
   settings.blank = document["blank"] && document["blank"].flag();
   if (document["owner"]) settings.owner = document["owner"].text();
   settings.keeps_unjudged_groups =
@@ -395,6 +400,9 @@ std::string serialize(const RunSettings& settings) {
   if (settings.deal) document["cards"] = settings.deal->cards();
   if (!settings.left_out.empty()) document["left_out"] = settings.left_out;
   if (!settings.sharing.empty()) document["sharing"] = settings.sharing;
+  if (settings.stand_ins) document["stand_ins"] = true;
+  if (!settings.machines.empty()) document["machines"] = settings.machines;
+  if (!settings.rooms.empty()) document["rooms"] = settings.rooms;
   if (settings.blank) document["blank"] = true;
   if (!settings.owner.empty()) document["owner"] = settings.owner;
   // A file's name need not be UTF-8.

@@ -34,6 +34,12 @@ struct RunSettings {
   std::vector<std::uint32_t> left_out;
   // For each host, how many share its cores, with itself. Empty if none do.
   std::vector<std::uint32_t> sharing;
+  // Other hosts play the phones of one that is away or slow: see cluster/standins.
+  bool stand_ins = false;
+  // For each host. Those with the same number do not stand in for each other. Empty if all may.
+  std::vector<std::uint32_t> machines;
+  // With stand-ins, for each host: how many phones it has time for, with its own.
+  std::vector<std::uint32_t> rooms;
   // It is begun only to take the air from the run before, and is never aired or fetched.
   bool blank = false;
   // Who began it on a cluster, as that operator's machine names them.

@@ -1,10 +1,10 @@
-#include "results/format/guests.h"
+#include "core/scenario/handover_order.h"
 
 #include <algorithm>
 #include <numeric>
 #include <utility>
 
-namespace layercast::inline results {
+namespace layercast::inline scenario {
 namespace {
 
 // Steps of the golden section leave the most even gaps, however many are taken (Knuth, The Art of
@@ -34,4 +34,4 @@ HandoverOrder::HandoverOrder(std::uint32_t seats)
       stride_(stride_for(seats_)),
       inverse_(inverse_of(static_cast<std::int64_t>(stride_), static_cast<std::int64_t>(seats_))) {}
 
-}  // namespace layercast::inline results
+}  // namespace layercast::inline scenario
