@@ -30,6 +30,8 @@ class Catalogue {
   // Drops the expired runs, and writes each file that is lacking or damaged. Call it now and then.
   void tidy();
 
+  const WrappedSettings& runs() const { return runs_; }
+
  private:
   void accept(std::unique_ptr<Link> link);
   LinkHandlers handlers_for(Link& link);

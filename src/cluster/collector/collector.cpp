@@ -3,11 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <optional>
 #include <vector>
 
 #include "cluster/collector/catalogue.h"
+#include "cluster/collector/dispatch.h"
 #include "cluster/collector/exchange.h"
 #include "cluster/collector/reporter.h"
 #include "cluster/collector/retention.h"
@@ -90,7 +92,16 @@ class Collector final : public Role {
     if (!writer) return turn_away(*link);
     // A tower names only the collectors that answer it without a break.
     if (node->role == RoleKind::kTower) link->retransmit_eagerly();
-    writers_.emplace(*writer, take_from(*writer, std::move(link)));
+    Taker& taker = *writers_.emplace(*writer, take_from(*writer, std::move(link)))->second;
+    if (node->role == RoleKind::kHost) {
+      taker.on_stand_in(std::bind_front(&Dispatch::hear, &dispatch_, node->index));
+    }
+  }
+
+  // An older link may be one that the host has given up.
+  void send_to_host(const MessageToHost& one) {
+    const auto [first, last] = writers_.equal_range(one.host);
+    if (first != last) std::prev(last)->second->send_stand_in(one.message);
   }
 
   void accept_supervisor(std::unique_ptr<Link> link) {
@@ -155,7 +166,15 @@ class Collector final : public Role {
     RangeSet heard;
     for (const auto& [writer, link] : writers_) heard.add(Range::only(writer));
     if (roll_) roll_->call(std::move(heard));
-    std::erase_if(writers_, [](const auto& entry) { return !entry.second->is_open(); });
+    for (auto entry = writers_.begin(); entry != writers_.end();) {
+      const std::uint32_t writer = entry->first;
+      if (entry->second->is_open()) {
+        ++entry;
+      } else {
+        entry = writers_.erase(entry);
+        if (!writers_.contains(writer)) dispatch_.lose(writer);
+      }
+    }
   }
 
   void review() {
@@ -206,6 +225,7 @@ class Collector final : public Role {
   bool caught_up_ = false;
   Catalogue catalogue_{context_, retention_,
                        [this] { return status().ready ? &archive_.held() : nullptr; }};
+  Dispatch dispatch_{context_, catalogue_, [this](const MessageToHost& one) { send_to_host(one); }};
   std::vector<std::unique_ptr<Taker>> peers_;
   std::multimap<std::uint32_t, std::unique_ptr<Taker>> writers_;
   std::vector<std::unique_ptr<Taker>> supervisors_;

@@ -1,0 +1,46 @@
+// Runs a collector's Decider for each run whose hosts beat. A host that has not heard of a later
+// run thus disturbs nobody, and no rule need say which run is on air.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "cluster/collector/catalogue.h"
+#include "cluster/standins/decider.h"
+
+namespace layercast::inline collector {
+
+class Dispatch {
+ public:
+  // Drops the message if the host has no link.
+  using Send = std::function<void(const MessageToHost&)>;
+
+  Dispatch(const NodeContext& context, const Catalogue& catalogue, Send send);
+
+  // As the Decider's. Until it has read a run's settings, it drops that run's messages.
+  void hear(std::uint32_t host, StandInMessage message);
+  void lose(std::uint32_t host);
+
+ private:
+  struct Run {
+    Instant heard_at;
+    Homes homes;
+    std::optional<Decider> decider;  // Only with stand-ins, once the settings are read.
+  };
+
+  void read_settings(RunId id);
+  void review();
+
+  const std::uint32_t collector_;
+  const Catalogue& catalogue_;
+  const Send send_;
+  Counter& orders_;
+  std::map<RunId, std::shared_ptr<Run>> runs_;
+  Worker worker_;
+  Subscription reviews_;
+};
+
+}  // namespace layercast::inline collector
