@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include <algorithm>
 #include <charconv>
 
 namespace layercast::inline cli {
@@ -44,6 +45,15 @@ void Options::required(const std::string& name, T& value, const std::string& hel
 template <typename T>
 void Options::optional(const std::string& name, T& value, const std::string& help) {
   add(app_, name, value, help);
+}
+
+void Options::one_of(const std::string& name, std::span<const char* const> words,
+                     const std::string& help, const std::function<void(std::size_t)>& chosen) {
+  const std::vector<std::string> all(words.begin(), words.end());
+  const auto set = [all, chosen](const std::string& word) {
+    chosen(std::ranges::find(all, word) - all.begin());
+  };
+  app_.add_option_function<std::string>(name, set, help)->check(CLI::IsMember(all));
 }
 
 void Options::flag(const std::string& name, bool& value, const std::string& help) {

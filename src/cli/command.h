@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -29,11 +30,21 @@ class Options {
   template <typename T>
   void optional(const std::string& name, T& value, const std::string& help);
 
+  // The value is the word's position among the `words`.
+  template <typename Enum>
+  void choice(const std::string& name, Enum& value, std::span<const char* const> words,
+              const std::string& help) {
+    one_of(name, words, help, [&value](std::size_t index) { value = static_cast<Enum>(index); });
+  }
+
   void flag(const std::string& name, bool& value, const std::string& help);
   // True if given alone. It may be followed by true or false.
   void flag(const std::string& name, std::optional<bool>& value, const std::string& help);
 
  private:
+  void one_of(const std::string& name, std::span<const char* const> words, const std::string& help,
+              const std::function<void(std::size_t)>& chosen);
+
   CLI::App& app_;
 };
 

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 #include <csignal>
 #include <set>
@@ -69,6 +70,9 @@ class RunCommand : public Command {
                      "Receiver processes on each host; up to 40 on a cluster");
     options.optional("--min-hosts", min_hosts_,
                      "On a cluster, go ahead with this many hosts; nine tenths");
+    options.choice("--stand-ins", choice_.stand_ins, std::array{"auto", "always", "never"},
+                   "Whether hosts play the phones of one that is away or slow; auto, which is "
+                   "between hosts that share no core");
     options.flag("--replace", replace_, "On a cluster, end the run that is on air");
     options.flag("--force", force_, "Run although the machine or cluster cannot carry the load");
     options.flag("--fit", fit_, "Rehearse only as many phones as the machine or cluster can carry");
@@ -123,6 +127,7 @@ class RunCommand : public Command {
     const LoopbackLayout ports(sizing.hosts);
     RunSettings settings = settings_for(planner, ports.layout(), sizing.receivers_per_host);
     if (sizing.hosts > 1) settings.sharing.assign(sizing.hosts, sizing.hosts);
+    settings.stand_ins = choice_.stand_ins == StandIns::kAlways;
     settings.scenario.extra_head_start = sizing.extra_head_start;
     RunDirectory run = begin(settings);
     RehearsalOptions options = rehearsal_options();

@@ -14,9 +14,13 @@ inline constexpr std::uint32_t kClusterReceiversPerHost = 40;
 inline constexpr std::uint32_t kMaxReceiversPerHost = 100'000;
 inline constexpr double kMostStoredBytes = 2e9;
 
+// Whether hosts play each other's phones. By default, only those that share no core do.
+enum class StandIns { kAuto, kAlways, kNever };
+
 struct ProcessChoice {
   std::optional<std::uint32_t> hosts;
   std::optional<std::uint32_t> receivers_per_host;
+  StandIns stand_ins = StandIns::kAuto;
 };
 
 // The shortage is that of a crowd that does not fit.
