@@ -86,6 +86,7 @@ class _Play:
         if name == "run":
             words.append(f"--cluster={self._machines.cluster}")
             words.append(f"--receivers-per-host={match.receivers_per_host}")
+            words.append("--stand-ins=never")  # The recount is of absences.
         return list(map(str, words))
 
     def _await_nodes(self) -> str | None:
