@@ -96,10 +96,10 @@ class Pool:
             finally:
                 run.kill()
 
-    def phones_by_host(self, out: str) -> collections.Counter[str]:
+    def phones_by_host(self, out: str, segment: int = 0) -> collections.Counter[str]:
         text = self.layercast("export", self.home / out, "--hosts").stdout
         rows = csv.DictReader(io.StringIO(text))
-        return collections.Counter(row["host"] for row in rows if row["segment"] == "0")
+        return collections.Counter(row["host"] for row in rows if int(row["segment"]) == segment)
 
     def equals_simulation(self, out: str, *options: object) -> bool:
         self.layercast("simulate", self.scenario, "--out", self.home / "simulated", *options)
@@ -273,3 +273,24 @@ def test_hosts_are_added_to_a_cluster_that_is_on_air(layercast: Program, pool: P
     layercast(*pool.run("next", "--segments=3", "--receivers-per-host=1", "--min-hosts=10"))
     assert len(pool.phones_by_host("next")) == 10
     assert pool.equals_simulation("next", "--segments=3")
+
+
+def test_a_host_that_is_added_on_air_stands_in(layercast: Program, pool: Pool) -> None:
+    """It is the last one left, so the operator must wait for a host that it never dealt to."""
+    pool.open(hosts=2)
+    pool.start("host-1")
+    pool.start("host-2")
+    with pool.on_air("match", "--segments=14", "--stand-ins=always") as run:
+        layercast("add-hosts", pool.path, "--count=1")
+        pool.start("host-3")
+        pool.await_status(lambda now: sum(node["ready"] for node in now["nodes"]) == 11)
+        joined = pool.status()[1]["run"]["segment"]
+        pool.await_status(lambda now: now["run"]["segment"] >= joined + 2)
+        for name in ("host-1", "host-2"):
+            pool.nodes[name].terminate()
+        assert json.loads(run.communicate()[0])["verdict"] == "kept"
+    assert pool.phones_by_host("match") == {"host-1": 60, "host-2": 60}
+    assert pool.phones_by_host("match", segment=13) == {"host-3": 120}
+    layercast("simulate", pool.scenario, "--out", pool.home / "simulated", "--segments=14")
+    both = (layercast.export(pool.home / name) for name in ("match", "simulated"))
+    assert len({row["segment"] for row, same in zip(*both, strict=True) if row != same}) <= 2
