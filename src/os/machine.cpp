@@ -19,26 +19,6 @@
 namespace layercast::inline os {
 namespace {
 
-// A quota that is not set reads "max" or -1.
-double cores_allowed(const Path& root) {
-  cpu_set_t allowed;
-  sched_getaffinity(0, sizeof allowed, &allowed);
-  double cores = CPU_COUNT(&allowed);
-  double quota = 0;
-  double period = 0;
-  for (const Path& group : control_groups(root, "")) {
-    if (std::ifstream(group / "cpu.max") >> quota >> period)
-      cores = std::min(cores, quota / period);
-  }
-  for (const Path& group : control_groups(root, "cpu")) {
-    if (std::ifstream(group / "cpu.cfs_quota_us") >> quota && quota > 0 &&
-        std::ifstream(group / "cpu.cfs_period_us") >> period) {
-      cores = std::min(cores, quota / period);
-    }
-  }
-  return cores;
-}
-
 struct MemoryFiles {
   std::string controller, limit, usage, statistic_prefix;
 };
@@ -81,6 +61,26 @@ std::vector<MemoryLimit> read_memory_limits(const Path& root) {
 }
 
 }  // namespace
+
+// A quota that is not set reads "max" or -1.
+double cores_allowed(const Path& root) {
+  cpu_set_t allowed;
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  double cores = CPU_COUNT(&allowed);
+  double quota = 0;
+  double period = 0;
+  for (const Path& group : control_groups(root, "")) {
+    if (std::ifstream(group / "cpu.max") >> quota >> period)
+      cores = std::min(cores, quota / period);
+  }
+  for (const Path& group : control_groups(root, "cpu")) {
+    if (std::ifstream(group / "cpu.cfs_quota_us") >> quota && quota > 0 &&
+        std::ifstream(group / "cpu.cfs_period_us") >> period) {
+      cores = std::min(cores, quota / period);
+    }
+  }
+  return cores;
+}
 
 MemoryLimits memory_limits(const Path& root) {
   MemoryLimits limits;

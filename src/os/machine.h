@@ -19,6 +19,8 @@ struct Machine {
 
 // Knows both versions of control groups. `root` holds the kernel's `proc` and `sys`.
 Machine this_machine(const Path& root = "/");
+// Only its cores.
+double cores_allowed(const Path& root = "/");
 
 // The bytes that are free under each limit on this process: the machine's, and its control groups'.
 // On one machine, processes under the same limit have the same key for it.

@@ -31,6 +31,10 @@ ThreadUsage thread_usage() {
   return {.running = *running, .sampled = *sampled, .tick = *tick, .sleeps = usage.ru_nvcsw};
 }
 
+Duration thread_cpu_time() {
+  return ask(clock_gettime, CLOCK_THREAD_CPUTIME_ID).value_or(Duration());
+}
+
 std::optional<Duration> own_time_between(const ThreadUsage& before, const ThreadUsage& after) {
   if (before.sleeps == 0 || after.sleeps != before.sleeps) return std::nullopt;
   // Running without a break, it meets every tick but for a part of one.

@@ -22,6 +22,8 @@ struct ThreadUsage {
 
 // The calling thread's. It opens no file and keeps no memory.
 ThreadUsage thread_usage();
+// Only its `running`.
+Duration thread_cpu_time();
 
 // How long the thread ran between two readings, if all other time was taken from it while it was
 // ready to run: it waited in the run queue, or a hypervisor had its core. Nothing if it slept, or

@@ -337,6 +337,18 @@ std::vector<std::uint32_t> read_by_host(const Setting& list, std::uint32_t hosts
   return numbers;
 }
 
+std::vector<HostRoom> read_rooms(const Setting& list, std::uint32_t hosts) {
+  constexpr std::uint32_t kAny = std::numeric_limits<std::uint32_t>::max();
+  std::vector<HostRoom> rooms;
+  if (!list) return rooms;
+  for (const Setting& room : list.list(hosts)) {
+    rooms.push_back({room["phones"].whole(0, kAny), room["cores"].number({0, kAny}),
+                     Duration(room["drill_ns"].whole(0, kAny))});
+  }
+  if (rooms.size() != hosts) list.refuse("lacks some of the run's hosts");
+  return rooms;
+}
+
 RunSettings read_settings(const Setting& document) {
   const std::uint32_t format = document["format"].whole(1, std::numeric_limits<unsigned>::max());
   refuse_newer_format("the run's settings", format, kFormat);
@@ -353,7 +365,7 @@ RunSettings read_settings(const Setting& document) {
   settings.stand_ins = document["stand_ins"] && document["stand_ins"].flag();
   constexpr std::uint32_t kAny = std::numeric_limits<std::uint32_t>::max();
   settings.machines = read_by_host(document["machines"], settings.hosts, 0, kAny);
-  settings.rooms = read_by_host(document["rooms"], settings.hosts, 0, kAny);
+  settings.rooms = read_rooms(document["rooms"], settings.hosts);
   settings.blank = document["blank"] && document["blank"].flag();
   if (document["owner"]) settings.owner = document["owner"].text();
   settings.keeps_unjudged_groups =
@@ -380,6 +392,12 @@ RunSettings read_settings(const Setting& document) {
 
 }  // namespace
 
+HostRoom RunSettings::room_of(std::uint32_t host) const {
+  if (rooms.empty()) return {};
+  if (host < rooms.size() && !std::ranges::binary_search(left_out, host)) return rooms[host];
+  return std::ranges::max(rooms, {}, &HostRoom::phones);
+}
+
 std::string serialize(const RunSettings& settings) {
   Json document{
       {"format", kFormat},
@@ -402,7 +420,10 @@ std::string serialize(const RunSettings& settings) {
   if (!settings.sharing.empty()) document["sharing"] = settings.sharing;
   if (settings.stand_ins) document["stand_ins"] = true;
   if (!settings.machines.empty()) document["machines"] = settings.machines;
-  if (!settings.rooms.empty()) document["rooms"] = settings.rooms;
+  for (const HostRoom& room : settings.rooms) {
+    document["rooms"].push_back(
+        {{"phones", room.phones}, {"cores", room.cores}, {"drill_ns", room.drill.count()}});
+  }
   if (settings.blank) document["blank"] = true;
   if (!settings.owner.empty()) document["owner"] = settings.owner;
   // A file's name need not be UTF-8.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/coding/plan.h"
+#include "core/scenario/host_room.h"
 #include "core/scenario/phone_assignment.h"
 #include "core/scenario/scenario.h"
 
@@ -38,8 +39,7 @@ struct RunSettings {
   bool stand_ins = false;
   // For each host. Those with the same number do not stand in for each other. Empty if all may.
   std::vector<std::uint32_t> machines;
-  // With stand-ins, for each host: how many phones it has time for, with its own.
-  std::vector<std::uint32_t> rooms;
+  std::vector<HostRoom> rooms;  // For each host, with stand-ins.
   // It is begun only to take the air from the run before, and is never aired or fetched.
   bool blank = false;
   // Who began it on a cluster, as that operator's machine names them.
@@ -48,6 +48,10 @@ struct RunSettings {
   PhoneAssignment assignment() const {
     return {scenario.phones(), hosts, receivers_per_host, deal};
   }
+
+  // A host that was left out or has joined was not timed. It goes by the roomiest one's figures,
+  // and its probe finds how much slower it is.
+  HostRoom room_of(std::uint32_t host) const;
 
   // The towers'.
   Duration head_start() const {

@@ -1,12 +1,7 @@
 #include "cluster/control/sizing/resources.h"
 
-#include <fmt/core.h>
-#include <unistd.h>
-
-#include <fstream>
-#include <iterator>
-
 #include "cluster/control/sizing/trial_receivers.h"
+#include "os/cpu_times.h"
 
 namespace layercast::inline control {
 
@@ -24,8 +19,7 @@ Resources own_resources(const Path& data_directory) {
 
 // They are the children of the host's main thread.
 std::uint32_t running_receivers() {
-  std::ifstream children(fmt::format("/proc/self/task/{}/children", getpid()));
-  return std::distance(std::istream_iterator<pid_t>(children), std::istream_iterator<pid_t>());
+  return own_children().value_or(std::vector<pid_t>()).size();
 }
 
 }  // namespace layercast::inline control

@@ -1,0 +1,34 @@
+// A fixed piece of work like a phone's, whose CPU time shows how fast a core is at this moment.
+// That halves on a rented core while its other thread is busy. It takes nothing from any run.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/base/bytes.h"
+#include "core/base/duration.h"
+#include "core/field/kernel.h"
+
+namespace layercast::inline host {
+
+class Drill {
+ public:
+  Drill();
+  Drill(const Drill&) = delete;
+  Drill& operator=(const Drill&) = delete;
+
+  // The median CPU time of a few rounds, so neither cold caches nor an interrupt count.
+  Duration time();
+
+ private:
+  void round();
+
+  const Kernel& kernel_ = chosen_kernel();
+  AlignedBytes packets_;
+  AlignedBytes sum_;
+  std::vector<Term> terms_;
+  std::vector<Place> places_;
+  HashKey key_;
+};
+
+}  // namespace layercast::inline host
