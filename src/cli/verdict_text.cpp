@@ -92,16 +92,26 @@ void add_times(std::vector<Row>& facts, const char* name, const Histogram& times
                          times.quantile_ms(0.99), times.quantile_ms(0.999), meaning)});
 }
 
-std::string stand_ins_text(const Verdict& verdict) {
-  std::set<std::uint32_t> stand_ins;
-  std::set<std::uint32_t> homes;
-  for (const auto& [hosts, segments] : verdict.stand_ins) {
-    stand_ins.insert(hosts.first);
-    homes.insert(hosts.second);
+void add_stand_ins(std::vector<Row>& facts, const Verdict& verdict) {
+  constexpr std::size_t kHomesListed = 5;
+  if (verdict.stood_in == 0) return;
+  facts.push_back({"Stood in", fmt::format("{} of {}", counted(verdict.stood_in, "outcome"),
+                                           counted(verdict.stand_ins.size(), "host"))});
+  std::size_t homes = 0;
+  for (const auto& [home, stand_ins] : verdict.stand_ins) {
+    if (homes++ == kHomesListed) {
+      facts.push_back({"", "and more, which --json lists"});
+      break;
+    }
+    std::vector<std::uint32_t> hosts;
+    RangeSet segments;
+    for (const auto& [host, stood_in] : stand_ins) {
+      hosts.push_back(host);
+      segments.add(stood_in.segments);
+    }
+    facts.push_back({"", fmt::format("{} for {}, in {}", describe_hosts(hosts), host_name(home),
+                                     describe(segments, "segment"))});
   }
-  return fmt::format("{}: {} for {}", counted(verdict.stood_in, "outcome"),
-                     describe_hosts(std::vector(stand_ins.begin(), stand_ins.end())),
-                     describe_hosts(std::vector(homes.begin(), homes.end())));
 }
 
 void add_cluster_facts(std::vector<Row>& facts, const RunSettings& settings,
@@ -114,7 +124,7 @@ void add_cluster_facts(std::vector<Row>& facts, const RunSettings& settings,
            ? "0"
            : fmt::format("{} of the outcomes: {}", shown(share_of(all.absent, all.scheduled())),
                          listed(named_counts<Absence>(verdict.totals.absences)))});
-  if (verdict.stood_in > 0) facts.push_back({"Stood in", stand_ins_text(verdict)});
+  add_stand_ins(facts, verdict);
   const std::string nodes =
       verdict.knows_restarts ? counted(verdict.log.node_restarts, "node") : "unknown for nodes";
   facts.push_back(

@@ -72,18 +72,20 @@ Json silent_hosts_json(const RunSettings& settings, const Verdict& verdict) {
   Json hosts = Json::array();
   for (std::uint32_t host = 0; host < settings.hosts; ++host) {
     std::uint32_t since = judged;
+    std::uint32_t phones = settings.assignment().seats(host);
     if (const auto owed = verdict.unreported.find(host); owed != verdict.unreported.end()) {
       const Range last = owed->second.ranges().back();
-      if (last.end == judged) since = last.begin;
+      if (last.end == judged) {
+        since = last.begin;
+        phones = verdict.unreported_phones.at(host);
+      }
     }
     const auto fault = last_fault_s.find(host_name(host));
     const bool struck =
         fault != last_fault_s.end() && from_seconds(fault->second) >= scenario.start_of(since);
     const bool lags = scenario.deadline_of(since) < scenario.start_of(judged);
     if (since == scenario.segments || !(struck || lags)) continue;
-    hosts.push_back({{"name", host_name(host)},
-                     {"phones", settings.assignment().seats(host)},
-                     {"since_segment", since}});
+    hosts.push_back({{"name", host_name(host)}, {"phones", phones}, {"since_segment", since}});
   }
   return hosts;
 }

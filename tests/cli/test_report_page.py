@@ -497,6 +497,23 @@ def test_a_rehearsal_says_how_far_it_rests_on_absences(reader: Reader, browser: 
     assert "only without the absent phones" in browser.text(".headline")
 
 
+def test_the_page_says_who_stood_in_for_whom(reader: Reader, browser: Browser) -> None:
+    reader.simulated(SMALL_CELL)
+    pairs = [
+        {"host": "host-1", "for": "host-3", "segments": [[1, 3]], "outcomes": 700},
+        {"host": "host-2", "for": "host-3", "segments": [[2, 4]], "outcomes": 500},
+        {"host": "host-1", "for": "host-4", "segments": [[7, 9]], "outcomes": 30},
+    ]
+    report = browser.data() | {"simulated": False, "stood_in": 1230, "stand_ins": pairs}
+    browser.run("showReport(arguments[0])", report)
+    browser.assert_sound()
+    assert "host-1 and host-2 stood in for host-3 and host-4" in browser.text("header")
+    assert "|host-3|host-1 and host-2|segments 1–3|1,200|" in "|".join(browser.texts("td"))
+
+    browser.run("showReport(arguments[0])", report | {"live": True, "segments_judged": 9})
+    assert "Now standing in: host-1, for host-4." in browser.text("header")
+
+
 def test_a_run_with_no_log_does_not_count_its_restarts(
     layercast: Program, reader: Reader, browser: Browser
 ) -> None:

@@ -203,6 +203,7 @@ function reportHeader(report) {
     excusesLine(report),
     outsideCoverageLine(report),
     ...liveTroubles(report),
+    standInLine(report),
     ...(report.live ? [] : findingsOf(report).map(findingBlock)),
     figureList([
       ...spectrumFigures(report),

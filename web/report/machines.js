@@ -49,15 +49,6 @@ function deadlineParts(report) {
 }
 
 /** @param {RunReport} report */
-function standInLine({ stood_in: outcomes, stand_ins: pairs }) {
-  if (outcomes === 0) return "";
-  const names = (/** @type {"host" | "for"} */ role) =>
-    listed([...new Set(pairs.map((pair) => pair[role]))], MOST_NAMED);
-  return element("p", `For ${counted(outcomes, "outcome")}, `, ...names("host"), " stood in for ",
-    ...names("for"), ".");
-}
-
-/** @param {RunReport} report */
 function machinesCard(report) {
   /** @type {[Content, string][]} */
   const cluster = [
@@ -81,6 +72,6 @@ function machinesCard(report) {
       [report.kernel ? `CPU, ${report.kernel} kernel` : "CPU", duration(report.cpu_seconds)],
       ["Seed", report.seed],
     ]),
-    standInLine(report),
+    ...standInParts(report),
     ...deadlineParts(report));
 }

@@ -12,6 +12,8 @@ const TERMS = {
   outcome: "What one phone got of one segment.",
   absent: "The machine that played the phone was down, paused, cut off or gone. Such an outcome " +
     "counts neither for nor against the promise.",
+  "stand-in": "A host that plays the phones of another, which is away or slow. It really decodes " +
+    "them, by the same deadline, and each phone counts once.",
   replayed: "Absent and doubtful outcomes are decoded after all, off the clock. That shows what " +
     "the radio would have done. It can keep a run from being kept, and never counts as on time.",
   loss: "The share of packets that never reach a phone.",

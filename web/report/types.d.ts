@@ -219,6 +219,13 @@ interface Advice {
   planned?: { budget: number; settings: string[]; mean_kbps: number; risk: number | null };
 }
 
+interface StandIn {
+  host: string;
+  for: string;
+  segments: SegmentRanges;
+  outcomes: number;
+}
+
 interface RunReport {
   verdict: "kept" | "broken" | "incomplete";
   live: boolean;
@@ -273,7 +280,7 @@ interface RunReport {
   restarts: number | null;
   retried: number;
   stood_in: number;
-  stand_ins: { host: string; for: string }[];
+  stand_ins: StandIn[];
   // Both are null for a simulation, and the second for a run that an older release stored.
   head_start_ms: number | null;
   largest_backlog_ms: number | null;

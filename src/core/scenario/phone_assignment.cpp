@@ -15,6 +15,7 @@ Deal::Deal(std::vector<std::uint32_t> cards) : cards_(std::move(cards)) {
 }
 
 std::uint32_t PhoneAssignment::seats(std::uint32_t host) const {
+  if (host >= hosts) return 0;
   if (!deal) return (phones + hosts - 1 - host) / hosts;
   const std::uint32_t first = deal->cards_before(host);
   const std::uint32_t cards = deal->cards()[host];

@@ -328,6 +328,17 @@ std::map<std::uint32_t, RangeSet> unreported_segments(const ReportStore& store,
   return unreported;
 }
 
+bool awaits_stand_ins(const Holdings& holdings, const RunSettings& settings) {
+  if (!settings.stand_ins) return false;
+  std::map<std::uint32_t, bool> has_finished;
+  for (const auto& [writer, held] : holdings) {
+    if (writer.first < kSupervisorWriter && settings.assignment().seats(writer.first) == 0) {
+      has_finished[writer.first] |= held.contains(settings.scenario.segments - 1);
+    }
+  }
+  return std::ranges::any_of(has_finished, [](const auto& host) { return !host.second; });
+}
+
 bool has_last_word_of_a_tower(const ReportStore& store, const RunSettings& settings) {
   const std::uint32_t segments = settings.scenario.segments;
   const Holdings holdings = store.holdings(settings.id);

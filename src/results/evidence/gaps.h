@@ -69,6 +69,10 @@ RangeSet segments_accounted_for(const RunSettings& settings, const Holdings& hol
 std::map<std::uint32_t, RangeSet> unreported_segments(const ReportStore& store,
                                                       const RunSettings& settings);
 
+// Whether a host with no phones of its own has begun to report, and not the last segment. It owes
+// nothing, but may have played others' phones.
+bool awaits_stand_ins(const Holdings& holdings, const RunSettings& settings);
+
 // Whether some tower has said all that it will: the store has its record of the last segment, or of
 // a start after that. Until then, absences may lack their proof. The towers of earlier releases
 // owed no such record, and one that is withheld counts unless a gap is in doubt for that.

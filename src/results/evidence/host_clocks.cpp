@@ -17,6 +17,13 @@ bool claims_a_pause(const Batch& batch) {
   return batch.excuse == Excuse::kPause || std::ranges::all_of(batch.outcomes, is_paused);
 }
 
+bool has_a_layer(const Batch& batch) {
+  const auto has_one = [](std::span<const Outcome> outcomes) {
+    return std::ranges::any_of(outcomes, [](Outcome one) { return one.layer > 0; });
+  };
+  return has_one(batch.outcomes) || std::ranges::any_of(batch.guests, has_one, &Guests::outcomes);
+}
+
 }  // namespace
 
 std::vector<std::uint32_t> targets_by_seat(const RunSettings& settings, std::uint32_t host,
@@ -175,7 +182,7 @@ bool awaits_clock_readings(const ReportStore& store, const RunSettings& settings
       if (!report) break;
       const Batch batch = std::get<Batch>(unseal(*report));
       if (!clocks.is_confirmed(batch)) return true;
-      if (std::ranges::any_of(batch.outcomes, [](Outcome one) { return one.layer > 0; })) break;
+      if (has_a_layer(batch)) break;
     }
   }
   return false;

@@ -67,6 +67,13 @@ bool was_succeeded(IncarnationId id, std::uint64_t segment, std::span<const Inca
   });
 }
 
+// Whether a process began at that segment on a disk that knew nothing of the run.
+bool is_replaced_at(std::uint64_t segment, std::span<const Incarnation> records) {
+  return std::ranges::any_of(records, [&](const Incarnation& other) {
+    return is_start(other) && !other.previous && other.first_segment == segment;
+  });
+}
+
 // Whether it is on record that the process answers for no segment from that one on.
 bool had_ended(IncarnationId id, std::uint64_t segment, std::span<const Incarnation> records) {
   return was_succeeded(id, segment, records) ||
@@ -127,7 +134,9 @@ class Inquest {
     if (has_vanished) silence.lost_from = first_proof(host, segments);
     const bool is_unheard = segments.end == scenario_.segments && is_off_the_last_roll(host);
     if (!silence.lost_from) {
-      silence.is_final = is_unheard && left_no_time_for_proof(segments);
+      silence.is_final = (is_unheard && left_no_time_for_proof(segments)) ||
+                         ((is_unheard || is_replaced_at(segments.end, own)) &&
+                          was_stood_in_for(host, segments.end));
       return silence;
     }
     for (const Incarnation& record : own) {
@@ -170,6 +179,13 @@ class Inquest {
       return one.mark && one.mark->short_of_memory_before &&
              RangeSet(silent).contains(*one.mark->short_of_memory_before);
     });
+  }
+
+  // In the segment before that one, or in that one: guests stay a while after their home is back.
+  bool was_stood_in_for(std::uint32_t host, std::uint32_t end) {
+    return settings_.stand_ins &&
+           (seen_in(end - 1).stood_in_for.contains(host) ||
+            (end < scenario_.segments && seen_in(end).stood_in_for.contains(host)));
   }
 
   bool is_unseen_in(std::uint32_t segment, std::uint32_t host, const Silence& silence) {
@@ -293,8 +309,7 @@ class Inquest {
     fed.add(hosts_on(seen.roll, as_fed(0)));
     const RangeSet naming =
         format_ > kFormatOf06 ? hosts_on(seen.roll, as_relaying(0)) : seen.roll.heard;
-    return fed.shared_with(seated_).without(seen.reported).empty() &&
-           fed.without(seated_).without(naming).empty();
+    return fed.without(seen.reported).without(naming.without(seated_)).empty();
   }
 
   // One that has left the roll can go on for as long as its plans last.
@@ -333,7 +348,7 @@ class Inquest {
   const RangeSet forgotten_;
   std::array<RangeSet, kTowerWriters> recorded_by_;
   RangeSet recorded_;  // By either tower.
-  RangeSet seated_;    // The others put their children on the roll, if they are on it themselves.
+  RangeSet seated_;    // Others may put their children on the roll, in place of a batch.
   std::map<std::uint32_t, RangeSet> unsaved_;  // What each host sealed, by its parents' word.
   Roll last_roll_;
   std::map<std::uint32_t, Sightings> seen_;

@@ -18,12 +18,14 @@
 //    blocks that a long spread had left unfinished.
 // 3. The other segments are misses in doubt, once it is known that no report will come: a successor
 //    has begun, or the host was still gone at the end. In a run's last seconds there is no time for
-//    a proof, and a tower's last roll is enough for that.
+//    a proof, and a tower's last roll is enough for that. Nor is one needed if stand-ins had taken
+//    its phones by then, or by the start of a successor on an empty disk.
 // 4. After a death by its own fault, the host is `failed` wherever nobody fed it. One that vanished
 //    while it was short of memory is in doubt, and so is one whose supervisor's word the
 //    collectors may have lost.
 //
-// All else stays unreported. journal/decisions/lost-hosts.md has the reasons.
+// All else stays unreported. What a stand-in played takes the place of any of this: see
+// outcomes/precedence.h. journal/decisions/lost-hosts.md has the reasons.
 #pragma once
 
 #include <cstdint>
@@ -41,7 +43,7 @@ namespace layercast::inline results {
 
 // A process that cannot learn the run can leave no record. So it puts this number on the roll.
 constexpr std::uint32_t as_searching(std::uint32_t host) { return 0x80000000 + host; }
-// A host with no phones has no batch to name its children in. So it puts them on the roll, where
+// A host that only relays has no batch to name its children in. So it puts them on the roll, where
 // they also get this number...
 constexpr std::uint32_t as_fed(std::uint32_t host) { return 0x20000000 + host; }
 // ...and this one shows that it has. Its own may be there by its parent's word, or its

@@ -19,6 +19,8 @@ struct Sightings {
   CollectorSet near_the_block = 0;
   // The hosts whose batches say so.
   RangeSet short_of_memory;
+  // The hosts of which a stand-in played phones.
+  RangeSet stood_in_for;
 
   // A roll from the other side of a partition says nothing.
   bool has_roll() const { return (roll.collectors & near_the_block) != 0; }
@@ -33,6 +35,7 @@ struct Sightings {
     reported.add(Range::only(batch.host));
     fed.add(batch.children);
     if (batch.short_of_memory) short_of_memory.add(Range::only(batch.host));
+    for (const Guests& guests : batch.guests) stood_in_for.add(Range::only(guests.home));
     if (!batch.missing_slots.empty()) return;
     reached_a_host = true;
     near_the_block |= batch.collectors_heard | batch.heard_beside_towers;

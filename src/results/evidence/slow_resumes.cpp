@@ -40,7 +40,7 @@ std::map<std::uint32_t, std::uint32_t> find_slow_resumes(const RunSettings& sett
   std::map<std::uint32_t, std::set<Holdup>> held;
   for (const Incarnation& record : records) {
     if (!record.mark) continue;
-    if (record.mark->slow_resume > 0 && record.host < settings.hosts) {
+    if (record.mark->slow_resume > 0 && settings.assignment().seats(record.host) > 0) {
       note(record.host, record.mark->slow_resume);
     }
     if (const auto& start = record.mark->holdup; start && record.host >= kFirstTowerWriter) {
@@ -50,7 +50,7 @@ std::map<std::uint32_t, std::uint32_t> find_slow_resumes(const RunSettings& sett
   const Scenario& scenario = settings.scenario;
   const Duration frame = scenario.times().frame_length();
   for (const auto& [host, starts] : held) {
-    if (host >= settings.hosts || settings.assignment().seats(host) == 0) continue;
+    if (settings.assignment().seats(host) == 0) continue;
     const RangeSet lacking = segments_without_a_batch(scenario, holdings, host);
     for (const Range gap : lacking.ranges()) {
       const Duration delay =

@@ -10,7 +10,8 @@
 
 namespace layercast::inline results {
 
-// By host, the most segments that it took. `records` are the incarnations among the holdings.
+// By host with phones, the most segments that it took. `records` are the incarnations among the
+// holdings.
 //
 // A host that lives to play counts for itself. For one that does not, the towers' word of its
 // starts counts, in the segments of which it has no batch. There, the wait between two starts that

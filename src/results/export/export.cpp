@@ -98,13 +98,13 @@ std::vector<UncountedReport> uncounted_in(std::span<const Batch> batches,
   std::vector<UncountedReport> reports;
   for (const Batch& batch : batches) {
     for (std::uint32_t seat = 0; seat < batch.outcomes.size(); ++seat) {
-      if (outcomes.hosts[batch.host].counted_for(seat) == BatchId::of(batch)) continue;
+      if (outcomes.hosts[batch.host].counted.of(seat) == BatchId::of(batch)) continue;
       reports.push_back({assignment.phone_at(batch.host, seat), batch.host, batch.outcomes[seat]});
     }
     for (const Guests& guests : batch.guests) {
       guests.for_each(assignment.seats(guests.home), [&](std::uint32_t seat, Outcome outcome,
                                                          bool /*has_crashed*/) {
-        if (outcomes.hosts[guests.home].counted_for(seat) == BatchId::of(batch)) return;
+        if (outcomes.hosts[guests.home].counted.of(seat) == BatchId::of(batch)) return;
         reports.push_back({assignment.phone_at(guests.home, seat), batch.host, outcome});
       });
     }
@@ -151,7 +151,10 @@ std::uint64_t export_outcomes(const RunDirectory& run,
            ++phone) {
         const auto add_row = [&](Outcome outcome, std::uint32_t host, std::string_view counts) {
           rows.add(phone, row_ends[itinerary.group_at(index, phone, segment)].of(outcome));
-          if (detail >= ExportDetail::kHosts) rows.add_column(host_names[host]);
+          if (detail >= ExportDetail::kHosts) {
+            rows.add_column(host < host_names.size() ? std::string_view(host_names[host])
+                                                     : std::string_view(host_name(host)));
+          }
           if (stores) rows.add_column(counts);
         };
         const HostSeat place = assignment.seat_of(phone);

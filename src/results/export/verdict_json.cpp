@@ -186,10 +186,13 @@ Json streams_json(const Scenario& scenario, const Verdict& verdict) {
 
 Json stand_ins_json(const Verdict& verdict) {
   Json list = Json::array();
-  for (const auto& [hosts, segments] : verdict.stand_ins) {
-    list.push_back({{"host", host_name(hosts.first)},
-                    {"for", host_name(hosts.second)},
-                    {"segments", ranges_json(segments)}});
+  for (const auto& [home, stand_ins] : verdict.stand_ins) {
+    for (const auto& [host, stood_in] : stand_ins) {
+      list.push_back({{"host", host_name(host)},
+                      {"for", host_name(home)},
+                      {"segments", ranges_json(stood_in.segments)},
+                      {"outcomes", stood_in.outcomes}});
+    }
   }
   return list;
 }

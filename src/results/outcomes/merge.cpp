@@ -20,7 +20,7 @@ bool guests_fit(const Batch& batch, const RunSettings& settings) {
     const auto has_a_layer_of_the_run = [&](Outcome outcome) {
       return outcome.layer <= settings.scenario.video.most_layers();
     };
-    return guests.home < settings.hosts && guests.home != batch.host &&
+    return settings.stand_ins && guests.home < settings.hosts && guests.home != batch.host &&
            guests.places.without(RangeSet({0, settings.assignment().seats(guests.home)})).empty() &&
            std::ranges::all_of(guests.outcomes, has_a_layer_of_the_run);
   });
@@ -41,7 +41,7 @@ void take_the_strictest(std::span<const Batch> batches, HostOutcomes& host) {
                        batch.outcomes[seat].layer);
     });
     host.seats.push_back(first.outcomes[seat]);
-    host.counted_by_seat.emplace_back(BatchId::of(first));
+    host.counted.set(seat, BatchId::of(first));
   }
   for (const Batch& batch : batches) add_circumstances(batch, host);
 }
@@ -52,7 +52,7 @@ void take_by_precedence(std::span<const Batch> batches, HostOutcomes& host) {
     const Batch& first = *std::ranges::min_element(
         batches, goes_before, [seat](const Batch& batch) { return home_contender(batch, seat); });
     const Outcome outcome = host.seats.emplace_back(first.outcomes[seat]);
-    host.counted_by_seat.emplace_back(BatchId::of(first));
+    host.counted.set(seat, BatchId::of(first));
     if (counted.insert(&first).second) host.missing_slots.add(first.missing_slots);
     if (first.crashed_seats.contains(seat)) host.crashed_seats.add(Range::only(seat));
     if (outcome.cause == Cause::kInDoubt) host.doubt = std::max(host.doubt, first.doubt);
@@ -63,7 +63,7 @@ void take_by_precedence(std::span<const Batch> batches, HostOutcomes& host) {
 void take(std::span<Batch> batches, HostOutcomes& host) {
   if (batches.size() == 1) {
     host.seats = std::move(batches.front().outcomes);
-    host.counted_for_all = BatchId::of(batches.front());
+    host.counted = CountedBatches(BatchId::of(batches.front()));
     add_circumstances(batches.front(), host);
   } else if (std::ranges::min_element(batches, {}, &Batch::format)->format > kFormatOf07) {
     take_by_precedence(batches, host);
@@ -75,9 +75,26 @@ void take(std::span<Batch> batches, HostOutcomes& host) {
 
 }  // namespace
 
+void HostOutcomes::unreport_gap() {
+  std::vector<bool> in_the_gap(seats.size());
+  for (std::uint32_t seat = 0; seat < seats.size(); ++seat) {
+    in_the_gap[seat] = !counted.of(seat);
+    if (in_the_gap[seat]) seats[seat] = kWhileDown;
+  }
+  const std::size_t lacking = std::count(in_the_gap.begin(), in_the_gap.end(), true);
+  if (lacking == seats.size()) {
+    *this = {.slowest_resume = slowest_resume};
+  } else if (lacking > 0) {
+    unreported = std::move(in_the_gap);
+    doubt = Doubt::kNone;
+    is_lost = false;
+  }
+}
+
 void SegmentOutcomes::add_figures_of(const Batch& batch) {
   plans_heard.insert(batch.plans_heard.begin(), batch.plans_heard.end());
   measurements.add(batch);
+  if (batch.outcomes.empty()) return;  // No phone waits for that host to resume.
   HostOutcomes& host = hosts[batch.host];
   host.slowest_resume = std::max(host.slowest_resume, batch.slowest_resume);
 }
@@ -102,7 +119,7 @@ bool fits(const Batch& batch, const RunSettings& settings) {
   RangeSet lacked = batch.missing_slots;
   if (batch.witness_evidence) lacked.add(batch.witness_evidence->overdue_slots);
   return (lacked.empty() || lacked.ranges().back().end <= settings.scenario.budget) &&
-         batch.host < settings.hosts &&
+         (batch.host < settings.hosts || settings.stand_ins) &&
          batch.outcomes.size() == settings.assignment().seats(batch.host) &&
          highest <= settings.scenario.video.most_layers() && guests_fit(batch, settings);
 }
@@ -116,7 +133,7 @@ SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
   if (!std::ranges::is_sorted(batches, {}, &Batch::host)) {
     std::ranges::stable_sort(batches, {}, &Batch::host);
   }
-  for (auto first = batches.begin(); first != batches.end();) {
+  for (auto first = batches.begin(); first != batches.end() && first->host < settings.hosts;) {
     const std::uint32_t host = first->host;
     const auto end =
         std::find_if(first, batches.end(), [&](const Batch& batch) { return batch.host != host; });

@@ -12,22 +12,15 @@
 #include "results/evidence/gaps.h"
 #include "results/evidence/missing_slots.h"
 #include "results/format/batch.h"
+#include "results/outcomes/counted_batches.h"
 
 namespace layercast::inline results {
-
-// Tells a batch from the others of its segment.
-struct BatchId {
-  std::uint32_t host = 0;
-  IncarnationId incarnation = 0;
-  bool is_draft = false;
-
-  static BatchId of(const Batch& batch) { return {batch.host, batch.incarnation, batch.is_draft}; }
-  bool operator==(const BatchId&) const = default;
-};
 
 struct HostOutcomes {
   // By seat. Empty if the host's segment is unreported.
   std::vector<Outcome> seats;
+  // By seat, if stand-ins have reported some and nobody the rest. `seats` has those as absent.
+  std::vector<bool> unreported;
   // The slots that its phones went without.
   RangeSet missing_slots;
   std::uint32_t slowest_resume = 0;
@@ -37,13 +30,14 @@ struct HostOutcomes {
   bool is_lost = false;
   RangeSet children;       // See Batch.
   RangeSet crashed_seats;  // With their receiver, or with the host.
-  // The batch that counts: by seat if they differ, or else one for all. A gap has none.
-  std::vector<std::optional<BatchId>> counted_by_seat;
-  std::optional<BatchId> counted_for_all;
+  CountedBatches counted;
 
-  std::optional<BatchId> counted_for(std::uint32_t seat) const {
-    return counted_by_seat.empty() ? counted_for_all : counted_by_seat[seat];
+  bool is_reported(std::uint32_t seat) const {
+    return !seats.empty() && (unreported.empty() || !unreported[seat]);
   }
+  bool is_wholly_reported() const { return !seats.empty() && unreported.empty(); }
+  // Takes back all that no batch says, so only what stand-ins played is left of a gap.
+  void unreport_gap();
 };
 
 // What the hosts measured beside the outcomes.
@@ -73,7 +67,7 @@ struct Measurements {
 
 struct SegmentOutcomes {
   std::uint32_t segment = 0;
-  std::vector<HostOutcomes> hosts;
+  std::vector<HostOutcomes> hosts;  // Those of the deal.
   std::set<PlanDigest> plans_heard;
   Measurements measurements;
   bool of_earlier_release = false;
@@ -83,18 +77,18 @@ struct SegmentOutcomes {
 
   // Its home, unless a stand-in's outcome counts.
   std::uint32_t player_of(HostSeat place) const {
-    const std::optional<BatchId> batch = hosts[place.host].counted_for(place.seat);
+    const std::optional<BatchId> batch = hosts[place.host].counted.of(place.seat);
     return batch ? batch->host : place.host;
   }
   // Nothing if it is unreported.
   std::optional<Outcome> at(HostSeat place) const {
-    const std::vector<Outcome>& seats = hosts[place.host].seats;
-    return seats.empty() ? std::nullopt : std::optional(seats[place.seat]);
+    const HostOutcomes& host = hosts[place.host];
+    return host.is_reported(place.seat) ? std::optional(host.seats[place.seat]) : std::nullopt;
   }
 };
 
 // Whether the batch has a host of the run, that host's seats, and only the run's layers, slots
-// and phones.
+// and phones. Only a run with stand-ins has guests, or hosts that joined after the deal.
 bool fits(const Batch& batch, const RunSettings& settings);
 
 // Takes out those that stand for a gap which another batch of their host shows to be none.

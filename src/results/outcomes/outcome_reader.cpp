@@ -5,18 +5,31 @@
 
 #include "core/base/error.h"
 #include "results/format/envelope.h"
+#include "results/outcomes/precedence.h"
 
 namespace layercast::inline results {
 
 namespace {
 
-// The hosts whose outcomes are their own word alone: they had every slot, claim no excuse, and
-// need no reading of their clock.
-std::vector<bool> self_evident(std::span<const Batch> batches, std::uint32_t hosts) {
-  std::vector<bool> evident(hosts);
-  for (const Batch& batch : batches) evident[batch.host] = true;
+bool may_give_way_to_guests(const Batch& batch) {
+  for (std::uint32_t seat = 0; seat < batch.outcomes.size(); ++seat) {
+    if (home_contender(batch, seat).standing > Standing::kSure) return true;
+  }
+  return false;
+}
+
+// The hosts whose outcomes are their own word alone: they had every slot, claim no excuse, need no
+// reading of their clock, and leave no phone to a stand-in.
+std::vector<bool> self_evident(std::span<const Batch> batches, const RunSettings& settings) {
+  std::vector<bool> evident(settings.hosts);
   for (const Batch& batch : batches) {
-    if (batch.needs_witnesses() || batch.unconfirmed) evident[batch.host] = false;
+    if (batch.host < settings.hosts) evident[batch.host] = true;
+  }
+  for (const Batch& batch : batches) {
+    if (batch.host < settings.hosts && (batch.needs_witnesses() || batch.unconfirmed ||
+                                        (settings.stand_ins && may_give_way_to_guests(batch)))) {
+      evident[batch.host] = false;
+    }
   }
   return evident;
 }
@@ -77,7 +90,6 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
     damage_.conflicting_segments.add(Range::only(segment));
   }
 
-  const std::vector<bool> evident = self_evident(batches, settings_.hosts);
   bool lacks_evidence = records_damaged_ || contents.is_damaged;
   const auto consult = [&](std::uint32_t other) {
     Contents others = peek(other);
@@ -86,13 +98,15 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
   };
 
   SegmentOutcomes outcomes = rulings_->on(segment, std::move(contents.claims), consult);
+  std::vector<bool> evident;
+  if (lacks_evidence) evident = self_evident(batches_of(segment), settings_);
   for (std::uint32_t index = 0; index < settings_.hosts; ++index) {
     HostOutcomes& host = outcomes.hosts[index];
-    const bool is_given_up =
-        host.is_lost && host.doubt != Doubt::kNone && written_off_.contains(index);
-    if (is_given_up || (host.is_lost && inquest_damaged_) ||
-        (lacks_evidence && (!evident[index] || contents.lost.contains(index)))) {
+    const bool is_given_up = host.doubt != Doubt::kNone && written_off_.contains(index);
+    if (lacks_evidence && (!evident[index] || contents.lost.contains(index))) {
       host = {.slowest_resume = host.slowest_resume};
+    } else if (host.is_lost && (is_given_up || inquest_damaged_)) {
+      host.unreport_gap();
     }
   }
   return outcomes;

@@ -27,8 +27,8 @@ struct Damage {
 };
 
 // A store or a copy that cannot be read is passed over. What no other holds is then unreported, and
-// so is every outcome for which it may have been evidence. So is what is in doubt of a lost host
-// that is written off.
+// so is every outcome for which it may have been evidence, or have had a guest. So is what is in
+// doubt of a lost host that is written off.
 class OutcomeReader {
  public:
   // Keeps a reference to the directory. Throws BadInput for a store or a report in a newer format.

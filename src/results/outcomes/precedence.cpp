@@ -42,10 +42,10 @@ Contender home_contender(const Batch& batch, std::uint32_t seat) {
   return {standing_of(batch, seat), batch.outcomes[seat], false, batch.host, batch.incarnation};
 }
 
-Contender guest_contender(const Batch& batch, Outcome outcome, bool has_crashed) {
+Contender guest_contender(std::uint32_t host, IncarnationId incarnation, Outcome outcome,
+                          bool has_crashed) {
   const bool is_sure = outcome.cause != Cause::kMissed && !has_crashed;
-  return {is_sure ? Standing::kSure : Standing::kUntried, outcome, true, batch.host,
-          batch.incarnation};
+  return {is_sure ? Standing::kSure : Standing::kUntried, outcome, true, host, incarnation};
 }
 
 bool goes_before(const Contender& one, const Contender& other) {

@@ -41,9 +41,10 @@ struct Contender {
   IncarnationId incarnation = 0;
 };
 
-// Both take a batch that the rules of evidence have judged.
+// Both are for a batch that the rules of evidence have judged.
 Contender home_contender(const Batch& batch, std::uint32_t seat);
-Contender guest_contender(const Batch& batch, Outcome outcome, bool has_crashed);
+Contender guest_contender(std::uint32_t host, IncarnationId incarnation, Outcome outcome,
+                          bool has_crashed);
 
 // Of equal standing, the lower layer goes first, then the home, and then the lower host.
 bool goes_before(const Contender& one, const Contender& other);

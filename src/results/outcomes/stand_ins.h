@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -17,26 +16,26 @@ class StandIns {
  public:
   // The rules of evidence must have judged the batches. One that claims an excuse or lacked slots
   // has no guests that count.
-  StandIns(const PhoneAssignment& assignment, std::span<const Batch> batches);
+  StandIns(PhoneAssignment assignment, std::span<const Batch> batches);
 
-  // `outcomes` must be merged from those batches, and have its gaps and lost hosts filled in. A
-  // home that is unreported stays so unless every one of its phones was a guest.
+  // `outcomes` must be merged from those batches, and have its gaps and lost hosts filled in. Of a
+  // home that is unreported, only the guests are then reported.
   void apply(SegmentOutcomes& outcomes) const;
 
  private:
-  struct GuestTry {
-    Contender contender;
+  struct Visit {
     BatchId batch;
-    bool has_crashed = false;
+    Guests guests;
   };
   struct Home {
-    std::vector<std::optional<GuestTry>> first_by_seat;
+    std::vector<Visit> visits;
     std::vector<Batch> batches;
   };
 
-  void add_guests(const PhoneAssignment& assignment, const Batch& batch);
-  static void apply(const Home& home, HostOutcomes& host);
+  static std::vector<Contender> own_contenders(const Home& home, const HostOutcomes& host);
+  static void apply(const Home& home, std::uint32_t seats, HostOutcomes& host);
 
+  PhoneAssignment assignment_;
   std::map<std::uint32_t, Home> homes_;
 };
 

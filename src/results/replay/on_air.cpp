@@ -64,6 +64,7 @@ void ReplayRounds::next(const ReplayEffort& effort) {
     SegmentOutcomes outcomes = reader.read(segment);
     for (std::uint32_t host = 0; host < outcomes.hosts.size(); ++host) {
       outcomes.hosts[host].seats.resize(bands_->assignment().seats(host), kWhileDown);
+      outcomes.hosts[host].unreported.clear();
     }
     replays.add(outcomes, run_.plan(segment));
   }

@@ -22,6 +22,7 @@ void Replays::add(const SegmentOutcomes& outcomes, const std::optional<Plan>& pl
     for (std::uint32_t seat = 0; seat < seats.size(); ++seat) {
       const bool is_present = seats[seat].absent == Absence::kPresent;
       if (is_present && seats[seat].cause != Cause::kInDoubt) continue;
+      if (!outcomes.hosts[host].is_reported(seat)) continue;
       const Band& band = bands_.of_seat(host, seat);
       if (band.needs <= (is_present ? seats[seat].layer : 0U)) continue;
       ++counts_[band.group].outcomes;

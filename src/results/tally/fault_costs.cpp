@@ -58,13 +58,15 @@ void FaultCosts::add(const SegmentOutcomes& outcomes, const SentLayers& sent, bo
     if (!its.children.empty()) children_[host] = its.children;
   }
   for (std::uint32_t host = 0; host < outcomes.hosts.size(); ++host) {
-    const std::vector<Outcome>& seats = outcomes.hosts[host].seats;
+    const HostOutcomes& its = outcomes.hosts[host];
+    const std::span seats = its.seats;
     for (std::size_t seat = 0; seat < seats.size(); ++seat) {
       const Outcome outcome = seats[seat];
       if (outcome.absent == Absence::kPresent && outcome.cause <= Cause::kRank) continue;
+      if (!its.is_reported(seat)) continue;
       const Band& band = bands_.of_seat(host, seat);
       const std::optional<Harm> harm =
-          harm_in(outcome, outcomes.hosts[host].crashed_seats.contains(seat), band, sent);
+          harm_in(outcome, its.crashed_seats.contains(seat), band, sent);
       if (!harm) continue;
       FaultCost& cost = charge(*harm, host, seat);
       if (outcome.absent != Absence::kPresent) {
@@ -75,9 +77,10 @@ void FaultCosts::add(const SegmentOutcomes& outcomes, const SentLayers& sent, bo
       ++cost.causes[cause];
       if (outcome.layer < band.needs) ++cost.missed[band.group].causes[cause];
     }
-    if (!seats.empty() || is_unfinished) continue;
+    if (its.is_wholly_reported() || is_unfinished) continue;
     if (was_cut_short && !written_off_.contains(host) && blame(kUnreported, host).empty()) continue;
     for (std::size_t seat = 0; seat < bands_.of_host(host).size(); ++seat) {
+      if (its.is_reported(seat)) continue;
       FaultCost& cost = charge(kUnreported, host, seat);
       const Band& band = bands_.of_seat(host, seat);
       ++cost.unreported;

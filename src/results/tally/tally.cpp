@@ -23,6 +23,11 @@ std::vector<std::vector<double>> kbps_by_layer(const Scenario& scenario, std::ui
   return streams;
 }
 
+// For a phone's history.
+Outcome in_place_of_a_report(bool written_off) {
+  return {.absent = written_off ? Absence::kPresent : Absence::kDown};
+}
+
 }  // namespace
 
 std::uint32_t GroupTally::judged_phones() const {
@@ -59,8 +64,11 @@ Tally::Tally(const RunSettings& settings, const Bands& bands, std::set<std::uint
 void Tally::add(const SegmentOutcomes& outcomes, const SentLayers& sent, bool is_unfinished) {
   histories_.follow_movers();
   for (std::uint32_t host = 0; host < outcomes.hosts.size(); ++host) {
+    const bool is_written_off = !is_unfinished && written_off_.contains(host);
     if (outcomes.hosts[host].seats.empty()) {
-      count_unreported(host, !is_unfinished && written_off_.contains(host));
+      count_unreported(host, is_written_off);
+    } else if (!outcomes.hosts[host].is_wholly_reported()) {
+      count_partly_reported(host, outcomes.hosts[host], is_written_off);
     } else {
       count_reported(host, outcomes.hosts[host]);
     }
@@ -82,20 +90,39 @@ void Tally::add(const SegmentOutcomes& outcomes, const SentLayers& sent, bool is
   bucket.segments.end = ++totals_.segments;
 }
 
+inline void Tally::count(const HostOutcomes& outcomes, std::size_t seat, Outcome outcome,
+                         Cell& cell) {
+  if (outcome.absent == Absence::kPresent) {
+    ++cell.present[outcome.layer][static_cast<std::size_t>(outcome.cause)];
+    if (outcome.cause == Cause::kFailed && outcome.layer == 0 &&
+        outcomes.crashed_seats.contains(seat))
+      ++cell.crashed;
+  } else {
+    ++cell.others.absent;
+    ++totals_.absences[static_cast<std::size_t>(outcome.absent)];
+  }
+}
+
 void Tally::count_reported(std::uint32_t host, const HostOutcomes& outcomes) {
   const std::span seats = outcomes.seats;
   const std::span numbers = bands_.of_host(host);
   for (std::size_t seat = 0; seat < seats.size(); ++seat) {
-    const Outcome outcome = seats[seat];
+    count(outcomes, seat, seats[seat], cells_[numbers[seat]]);
+  }
+  histories_.add(host, seats);
+}
+
+void Tally::count_partly_reported(std::uint32_t host, const HostOutcomes& outcomes,
+                                  bool written_off) {
+  std::vector<Outcome> seats = outcomes.seats;
+  const std::span numbers = bands_.of_host(host);
+  for (std::uint32_t seat = 0; seat < seats.size(); ++seat) {
     Cell& cell = cells_[numbers[seat]];
-    if (outcome.absent == Absence::kPresent) {
-      ++cell.present[outcome.layer][static_cast<std::size_t>(outcome.cause)];
-      if (outcome.cause == Cause::kFailed && outcome.layer == 0 &&
-          outcomes.crashed_seats.contains(seat))
-        ++cell.crashed;
+    if (outcomes.is_reported(seat)) {
+      count(outcomes, seat, seats[seat], cell);
     } else {
-      ++cell.others.absent;
-      ++totals_.absences[static_cast<std::size_t>(outcome.absent)];
+      ++(written_off ? cell.others.written_off : cell.others.unreported);
+      seats[seat] = in_place_of_a_report(written_off);
     }
   }
   histories_.add(host, seats);
@@ -105,7 +132,7 @@ void Tally::count_unreported(std::uint32_t host, bool written_off) {
   for (const std::uint16_t band : bands_.of_host(host)) {
     ++(written_off ? cells_[band].others.written_off : cells_[band].others.unreported);
   }
-  histories_.add_alike(host, {.absent = written_off ? Absence::kPresent : Absence::kDown});
+  histories_.add_alike(host, in_place_of_a_report(written_off));
 }
 
 TimeBucket& Tally::current_bucket() {

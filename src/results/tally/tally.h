@@ -90,7 +90,9 @@ class Tally {
     Counts others;
   };
 
+  void count(const HostOutcomes& outcomes, std::size_t seat, Outcome outcome, Cell& cell);
   void count_reported(std::uint32_t host, const HostOutcomes& outcomes);
+  void count_partly_reported(std::uint32_t host, const HostOutcomes& outcomes, bool written_off);
   void count_unreported(std::uint32_t host, bool written_off);
   Counts empty_cell(std::size_t band, const SentLayers& sent);
   TimeBucket& current_bucket();

@@ -42,12 +42,14 @@ class Evidence {
     bool all_absent = true;
     for (std::uint32_t index = 0; index < assignment.hosts; ++index) {
       const HostOutcomes& host = outcomes.hosts[index];
+      const bool is_reported = host.is_wholly_reported() || assignment.seats(index) == 0;
       all_absent =
-          all_absent && host.seats.size() == assignment.seats(index) &&
+          all_absent && is_reported &&
           std::ranges::find(host.seats, Absence::kPresent, &Outcome::absent) == host.seats.end();
-      if (host.seats.size() < assignment.seats(index) &&
-          (is_unfinished || !written_off_.contains(index))) {
+      if (!is_reported && (is_unfinished || !written_off_.contains(index))) {
         verdict_.unreported[index].add(segment);
+        verdict_.unreported_phones[index] =
+            assignment.seats(index) - std::count(host.unreported.begin(), host.unreported.end(), false);
       }
       add_stand_ins(index, host, segment);
       if (host.is_lost) verdict_.gone[index].add(segment);
@@ -71,13 +73,12 @@ class Evidence {
 
  private:
   void add_stand_ins(std::uint32_t home, const HostOutcomes& outcomes, Range segment) {
-    std::set<std::uint32_t> hosts;
-    for (const std::optional<BatchId>& batch : outcomes.counted_by_seat) {
-      if (!batch || batch->host == home) continue;
-      ++verdict_.stood_in;
-      hosts.insert(batch->host);
+    for (const auto& [host, seats] : outcomes.counted.stood_in_for(home)) {
+      StoodIn& stood_in = verdict_.stand_ins[home][host];
+      stood_in.segments.add(segment);
+      stood_in.outcomes += seats;
+      verdict_.stood_in += seats;
     }
-    for (const std::uint32_t host : hosts) verdict_.stand_ins[{host, home}].add(segment);
   }
 
   void add_plan(const Plan& plan) {

@@ -32,6 +32,12 @@ struct Reason {
   std::string sentence;
 };
 
+// What counts of one stand-in's work for one home.
+struct StoodIn {
+  RangeSet segments;
+  std::uint64_t outcomes = 0;
+};
+
 struct Verdict {
   Ruling ruling = Ruling::kIncomplete;
   std::vector<Reason> reasons;
@@ -59,15 +65,17 @@ struct Verdict {
   // For each layer, in all of those together.
   std::vector<std::uint64_t> packets;
 
-  // The segments that lack a batch, for each host that is not written off.
+  // The segments that lack outcomes, for each host that is not written off.
   std::map<std::uint32_t, RangeSet> unreported;
+  // For each of those hosts, how many phones the last such segment lacks.
+  std::map<std::uint32_t, std::uint32_t> unreported_phones;
   // The end of a run whose towers' and hosts' reports all stop early. No host owes what it lacks.
   RangeSet cut_short;
   // The hosts that were lost with their reports, and the segments that others account for.
   std::map<std::uint32_t, RangeSet> gone;
-  // The outcomes that count and that a stand-in played, and their segments by stand-in and home.
+  // The outcomes that count and that a stand-in played: all, and by home and stand-in.
   std::uint64_t stood_in = 0;
-  std::map<std::pair<std::uint32_t, std::uint32_t>, RangeSet> stand_ins;
+  std::map<std::uint32_t, std::map<std::uint32_t, StoodIn>> stand_ins;
   // The segments that have outcomes in doubt, for each reason and host.
   std::map<Doubt, std::map<std::uint32_t, RangeSet>> doubts;
   // The segments for which two plans were heard, or one that is not the stored one.

@@ -50,6 +50,13 @@ TEST_F(SilentHost, MayBeFedByARelayWithNoPhonesThatNoCollectorHears) {
   EXPECT_TRUE(is_gone_in(15));
 }
 
+TEST_F(SilentHost, IsGoneOnceAStandInWithNoPhonesHasSaidWhomItFed) {
+  seen.fed.add(Range::only(7));
+  EXPECT_FALSE(is_gone_in(15));
+  seen.reported.add(Range::only(7));
+  EXPECT_TRUE(is_gone_in(15));
+}
+
 TEST_F(SilentHost, IsGoneFromItsGoodbyeOnceEveryOtherProcessHasEnded) {
   records.push_back({.id = 2, .mark = Incarnation::Mark{.end = Incarnation::Previous{1, 2}}});
   records.push_back({.id = 3, .first_segment = 9});

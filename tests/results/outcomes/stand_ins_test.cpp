@@ -20,9 +20,37 @@ Guests guests_of(std::uint32_t home, Range places, Outcome outcome = kBothLayers
   return {home, RangeSet(places), std::vector(places.size(), outcome)};
 }
 
+RunSettings with_stand_ins(RunSettings settings = two_hosts()) {
+  settings.stand_ins = true;
+  return settings;
+}
+
 // Host 0 stands in for host 1 in segment 2.
 class StandInsTest : public VerdictTest {
  protected:
+  void SetUp() override { begin(with_stand_ins()); }
+
+  std::string csv(ExportDetail detail) {
+    std::string text;
+    export_outcomes(
+        run->directory(), [&](std::string_view block) { text += block; }, detail);
+    return text;
+  }
+
+  // The home stops reporting after segment 1, and both towers and collectors miss it from then on.
+  void lose_the_home() {
+    std::erase_if(batches, [](const Batch& one) { return one.host == 1 && one.segment >= 2; });
+    const Roll roll{kAllCollectors, RangeSet(Range::only(0))};
+    const Incarnation last_roll{
+        .run = kRun, .host = kFirstTowerWriter, .id = 9, .mark = Incarnation::Mark{.last_roll = roll}};
+    std::vector reports{seal(last_roll), seal(Incarnation{.run = kRun, .host = 1, .id = 1})};
+    for (std::uint32_t segment = 0; segment < 4; ++segment) {
+      reports.push_back(seal(SendRecord{kRun, kFirstTowerWriter, 1, segment, RangeSet({0, 10})}));
+    }
+    run->store(reports);
+  }
+
+  static constexpr RunId kRun = 42;
   Batch& home() { return batch(1, 2); }
   Batch& stand_in() { return batch(0, 2); }
 };
@@ -34,13 +62,12 @@ TEST_F(StandInsTest, AGuestCountsOnceInPlaceOfAnAbsence) {
   EXPECT_EQ(told["verdict"], "kept");
   EXPECT_EQ(told["needs_excuses"], false);
   EXPECT_EQ(told["causes"], (Json{{"none", 32}}));
+  EXPECT_EQ(told["absent_share"], 0);
   EXPECT_EQ(told["stood_in"], 4);
-  EXPECT_EQ(told["stand_ins"].dump(), R"([{"host":"host-1","for":"host-2","segments":[[2,3]]}])");
-
-  std::string csv;
-  export_outcomes(
-      run->directory(), [&](std::string_view text) { csv += text; }, ExportDetail::kAllReports);
-  EXPECT_THAT(csv, HasSubstr("\n2,1,near,2,none,,host-1,yes\n2,1,near,0,missed,down,host-2,no\n"));
+  EXPECT_EQ(told["stand_ins"].dump(),
+            R"([{"host":"host-1","for":"host-2","segments":[[2,3]],"outcomes":4}])");
+  EXPECT_THAT(csv(ExportDetail::kAllReports),
+              HasSubstr("\n2,1,near,2,none,,host-1,yes\n2,1,near,0,missed,down,host-2,no\n"));
 }
 
 TEST_F(StandInsTest, ItMendsWhatItsHomeNeverBeganButNotWhatWasLateThere) {
@@ -58,7 +85,7 @@ TEST_F(StandInsTest, ItNeedsItsHostsClockBlockAndPresence) {
              one.missing_slots.add({0, 1});
            },
            [](Batch& one) { one.excuse = Excuse::kPause; }}) {
-    begin(two_hosts());
+    SetUp();
     std::ranges::fill(home().outcomes, kDown);
     stand_in().guests = {guests_of(1, {0, 4})};
     spoil(stand_in());
@@ -66,21 +93,105 @@ TEST_F(StandInsTest, ItNeedsItsHostsClockBlockAndPresence) {
   }
 }
 
-TEST_F(StandInsTest, AnUnreportedHomeIsReportedOnlyIfAllItsPhonesWereGuests) {
-  for (const std::uint32_t guests : {3, 4}) {
-    begin(two_hosts());
+TEST_F(StandInsTest, OfAnUnreportedHomeTheGuestsCountAndAWriteOffTakesOnlyTheRest) {
+  for (std::uint32_t guests = 1; guests <= 4; ++guests) {
+    SetUp();
     stand_in().guests = {guests_of(1, {0, guests})};
     batches.erase(batches.begin() + 5);
-    EXPECT_EQ(json()["unreported"], guests == 4 ? 0 : 4);
+    Json told = json();
+    EXPECT_EQ(told["verdict"], guests == 4 ? "kept" : "incomplete");
+    EXPECT_EQ(told["unreported"], 4 - guests);
+    EXPECT_EQ(told["absent_share"], 0);
+    EXPECT_EQ(told["stood_in"], guests);
+    EXPECT_EQ(std::ranges::count(csv(ExportDetail::kHosts), '\n'), 1 + 28 + guests);
+
+    run->directory().write_off({1});
+    told = json();
+    EXPECT_EQ(told["written_off"], 4 - guests);
+    EXPECT_EQ(told["causes"], (Json{{"none", 28 + guests}}));
   }
+}
+
+TEST_F(StandInsTest, AWriteOffOfALostHomeTakesItsDoubtAndKeepsItsGuests) {
+  stand_in().guests = {guests_of(1, {0, 3})};
+  batch(0, 3).guests = {guests_of(1, {0, 4})};
+  lose_the_home();
+  EXPECT_EQ(json()["causes"], (Json{{"none", 31}, {"in_doubt", 1}}));
+  run->directory().write_off({1});
+  const Json told = json();
+  EXPECT_EQ(told["causes"], (Json{{"none", 31}}));
+  EXPECT_EQ(told["written_off"], 1);
+  EXPECT_EQ(told["stood_in"], 7);
+}
+
+TEST_F(StandInsTest, WhatNobodyPlayedBeforeAHomeCameBackOnAnEmptyDiskIsInDoubt) {
+  for (const bool was_stood_in_for : {false, true}) {
+    SetUp();
+    if (was_stood_in_for) stand_in().guests = {guests_of(1, {0, 4})};
+    batch(1, 3).incarnation = 2;
+    std::erase_if(batches, [](const Batch& one) {
+      return one.host == 1 && (one.segment == 1 || one.segment == 2);
+    });
+    run->store({seal(Incarnation{.run = kRun, .host = 1, .id = 1}),
+                seal(Incarnation{.run = kRun, .host = 1, .id = 2, .first_segment = 3})});
+    const Json told = json();
+    EXPECT_EQ(told["unreported"], was_stood_in_for ? 0 : 8);
+    EXPECT_EQ(told["causes"].value("in_doubt", 0), was_stood_in_for ? 4 : 0);
+    EXPECT_EQ(told["absent_share"], 0);
+  }
+}
+
+TEST_F(StandInsTest, AHostThatJoinedPlaysGuestsAndOwesNothing) {
+  std::ranges::fill(home().outcomes, kDown);
+  Batch joined = run->batch(6, 2);
+  joined.guests = {guests_of(1, {0, 4})};
+  joined.slowest_resume = 9;
+  batches.push_back(joined);
+  run->store({seal(
+      Incarnation{.run = kRun, .host = 6, .id = 5, .mark = Incarnation::Mark{.slow_resume = 9}})});
+  const Json told = json();
+  EXPECT_EQ(told["verdict"], "kept");
+  EXPECT_EQ(told["stand_ins"][0]["host"], "host-7");
+  EXPECT_THAT(csv(ExportDetail::kHosts), HasSubstr("\n2,1,near,2,none,,host-7\n"));
+  EXPECT_FALSE(fits(joined, two_hosts()));
+
+  Holdings holdings{{{6, 1}, RangeSet({2, 3})}};
+  EXPECT_TRUE(awaits_stand_ins(holdings, with_stand_ins()));
+  holdings[{6, 2}].add({3, 4});
+  EXPECT_FALSE(awaits_stand_ins(holdings, with_stand_ins()));
+}
+
+TEST_F(StandInsTest, ADamagedBatchUnreportsEveryHomeThatItsGuestsCouldChange) {
+  for (const Outcome at_home : {kBothLayers, kLate, kDown}) {
+    SetUp();
+    home().outcomes[1] = at_home;
+    Batch joined = run->batch(2, 2);
+    joined.guests = {guests_of(1, {0, 4})};
+    Report torn = seal(joined);
+    torn.bytes.pop_back();
+    run->store(std::vector{torn});
+    EXPECT_EQ(json()["unreported"], at_home == kDown ? 4 : 0);
+  }
+}
+
+TEST_F(StandInsTest, NoGuestCountsInPlaceOfADamagedBatchOfItsHome) {
+  stand_in().guests = {guests_of(1, {0, 4})};
+  Report torn = seal(run->batch(1, 2, kLate));
+  torn.bytes.pop_back();
+  run->store(std::vector{torn});
+  batches.erase(batches.begin() + 5);
+  EXPECT_EQ(json()["unreported"], 4);
 }
 
 TEST_F(StandInsTest, ABatchWithGuestsThatTheRunLacksIsRefused) {
   for (const Guests& guests : {guests_of(0, {0, 1}), guests_of(2, {0, 1}), guests_of(1, {3, 5}),
                                guests_of(1, {0, 1}, {3, Cause::kNone})}) {
     stand_in().guests = {guests};
-    EXPECT_FALSE(fits(stand_in(), run->directory().settings()));
+    EXPECT_FALSE(fits(stand_in(), with_stand_ins()));
   }
+  stand_in().guests = {guests_of(1, {0, 4})};
+  EXPECT_TRUE(fits(stand_in(), with_stand_ins()));
+  EXPECT_FALSE(fits(stand_in(), two_hosts()));
 }
 
 // Host 0's one phone, which its home and three stand-ins may have played.

@@ -314,7 +314,8 @@ Copy Collection::await_reports(Instant due, const StopRequest& stop, const Progr
     if (is_last_look) break;
     const auto awaits_evidence = [&] {
       const Duration waited = now - last_news;
-      return (waited <= kLinkTimeout && !has_last_records_of_towers()) ||
+      return (waited <= kLinkTimeout && (!has_last_records_of_towers() ||
+                                         awaits_stand_ins(mirror_.holdings(), run_.settings()))) ||
              (waited <= kWaitForReadings && awaits_clock_readings(*reports, run_.settings()));
     };
     if (copy.whole && !awaits_evidence()) break;
