@@ -91,6 +91,7 @@ def _rehearse(arguments: argparse.Namespace, faults: list[Fault]) -> int:
         arguments.receivers_per_host,
         arguments.rival_towers,
         Conditions(arguments.loss, arguments.duplication, arguments.reordering, arguments.delay_ms),
+        stand_ins=arguments.stand_ins,
     )
     return _present(conduct(trial, arguments.program, arguments.out), arguments)
 
@@ -119,6 +120,7 @@ def _rehearsal_options() -> argparse.ArgumentParser:
     options.add_argument("--hosts", type=int, default=12)
     options.add_argument("--receivers-per-host", type=int, default=2)
     options.add_argument("--rival-towers", action="store_true", help="they propose other plans")
+    options.add_argument("--stand-ins", action="store_true", help="hosts play each other's phones")
     network = options.add_argument_group("for every packet between two nodes")
     for harm in ("loss", "duplication", "reordering"):
         network.add_argument(f"--{harm}", type=_chance, default=0.0, metavar="CHANCE")

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import shutil
 import sqlite3
 import tempfile
@@ -21,6 +22,8 @@ CAUSES = 7
 STORED_LAYERS = 17
 # A report begins with a checksum, a format, and whether the rest is compressed.
 ENVELOPE_BYTES = 10
+# Of 2 to the power of 32.
+GOLDEN_SECTION = 0x9E3779B9
 
 
 @dataclass(frozen=True)
@@ -40,6 +43,7 @@ class Settings:
         self.hosts: int = settings["hosts"]
         self._cards: list[int] | None = settings.get("cards")
         self.receivers_per_host: int = settings["receivers_per_host"]
+        self.stand_ins: bool = settings.get("stand_ins", False)
         self.seed: int = scenario["seed"]
         self.segments: int = scenario["segments"]
         self.segment_s: float = scenario["segment_ms"] / 1000
@@ -82,13 +86,23 @@ class Settings:
         return np.asarray(takers[phones % len(takers)], np.int64)
 
     def phones_of(self, host: int, receiver: int | None = None) -> slice | NDArray[np.int64]:
-        """Phones are dealt like cards over the hosts, and a host's over its receivers."""
+        """Phones are dealt like cards over the hosts, and a host's over its receivers.
+
+        A host that joined later has none, and nor has a receiver of guests.
+        """
+        if host >= self.hosts or (receiver or 0) >= self.receivers_per_host:
+            return slice(0)
         if self._cards:
             seats = np.flatnonzero(self.hosts_of(np.arange(self.phones)) == host)
             return seats if receiver is None else seats[receiver :: self.receivers_per_host]
         if receiver is None:
             return slice(host, None, self.hosts)
         return slice(receiver * self.hosts + host, None, self.hosts * self.receivers_per_host)
+
+    def guests_of(self, home: int, places: NDArray[np.int64]) -> NDArray[np.int64]:
+        """The phones at those places of their home's order of handing over."""
+        phones = np.arange(self.phones)[self.phones_of(home)]
+        return phones[seats_at(places, len(phones))]
 
     def source_file(self, segment: int, layer: int) -> Path | None:
         """None if the video is synthetic."""
@@ -97,6 +111,45 @@ class Settings:
         row = segment % len(self._files["sizes"])
         pattern: str = self._files["pattern"]
         return Path(pattern.replace("{segment}", str(row)).replace("{layer}", str(layer)))
+
+
+def seats_at(places: NDArray[np.int64], seats: int) -> NDArray[np.int64]:
+    """Seats are handed over in steps of their golden section, or the next that reaches them all."""
+    step = seats * GOLDEN_SECTION >> 32
+    while math.gcd(step, seats) > 1:
+        step += 1
+    return places * step % max(seats, 1)
+
+
+def _members(stored: Any) -> NDArray[np.int64]:
+    """Of a set that is stored as the lengths of the runs outside and inside it, in turn."""
+    runs = np.array(stored.runs, np.int64)
+    return np.flatnonzero(np.repeat(np.arange(len(runs)) % 2, runs))
+
+
+def _layers_and_causes(stored: bytes) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    codes = np.frombuffer(stored, np.uint8).astype(np.int64)
+    is_early = codes < CAUSES * STORED_LAYERS
+    layers = np.where(is_early, codes // CAUSES, codes % STORED_LAYERS)
+    return layers, np.where(is_early, codes % CAUSES, codes // STORED_LAYERS)
+
+
+@dataclass(frozen=True)
+class Guests:
+    """The phones of one other host that a batch reports."""
+
+    home: int
+    # These four are by guest.
+    places: NDArray[np.int64]
+    layers: NDArray[np.int64]
+    causes: NDArray[np.int64]
+    crashed: NDArray[np.bool_]
+
+    @staticmethod
+    def unseal(sealed: Any) -> "Guests":
+        places = _members(sealed.places)
+        crashed = np.isin(places, _members(sealed.crashed_places))
+        return Guests(sealed.home, places, *_layers_and_causes(sealed.outcomes), crashed)
 
 
 @dataclass(frozen=True)
@@ -117,6 +170,11 @@ class Batch:
     # By seat: the numbers of the causes, and whether its receiver crashed.
     causes: NDArray[np.int64] | int = 0
     crashed: NDArray[np.bool_] | bool = False
+    # By seat: its host had no time for it, and never began it.
+    unplayed: NDArray[np.bool_] | bool = False
+    # Its host says that it was away while slots were on their way.
+    claims_an_excuse: bool = False
+    guests: tuple[Guests, ...] = ()
 
     @staticmethod
     def unseal(host: int, incarnation: int, report: bytes) -> "Batch":
@@ -124,19 +182,17 @@ class Batch:
         if report[ENVELOPE_BYTES - 1]:
             content = zstandard.ZstdDecompressor().decompress(content)
         sealed = message("SealedBatch").FromString(content)
-        codes = np.frombuffer(sealed.outcomes, np.uint8).astype(np.int64)
-        is_early = codes < CAUSES * STORED_LAYERS
-        layers = np.where(is_early, codes // CAUSES, codes % STORED_LAYERS)
-        causes = np.where(is_early, codes % CAUSES, codes // STORED_LAYERS)
+        layers, causes = _layers_and_causes(sealed.outcomes)
         absent = np.frombuffer(sealed.absences or bytes(len(layers)), np.uint8) != 0
         lacked_slots = bool(sealed.missing_slots.runs)
         plans = list(sealed.plans_heard)
         flags = sealed.overdue, sealed.is_draft, sealed.stands_for_a_gap
-        runs = list(sealed.crashed_seats.runs)
-        crashed = np.zeros(len(layers), np.bool_)
-        crashed[: sum(runs)] = np.repeat(np.arange(len(runs)) % 2 == 1, runs or 0)
-        seats = causes, crashed
-        return Batch(host, incarnation, layers, absent, plans, lacked_slots, *flags, *seats)
+        crashed, unplayed = np.zeros((2, len(layers)), np.bool_)
+        crashed[_members(sealed.crashed_seats)] = True
+        unplayed[seats_at(_members(sealed.unplayed_places), len(layers))] = True
+        guests = tuple(map(Guests.unseal, sealed.guests))
+        rest = causes, crashed, unplayed, bool(sealed.excuse), guests
+        return Batch(host, incarnation, layers, absent, plans, lacked_slots, *flags, *rest)
 
 
 def _unsigned(number: int) -> int:

@@ -11,7 +11,15 @@ from typing import Any
 from promises.faults import HARMLESS, MACHINE, OPERATOR, Fault, Kind
 from promises.judge.judgement import RETURNS, STALLS
 from promises.judge.links import COLLECTORS, STORES, TOWERS
-from promises.judge.outcome_rules import ONLY_STALLED, OVERDUE, WITHHELD
+from promises.judge.outcome_rules import ONLY_STALLED, OVERDUE, OVERRULED, WITHHELD
+from promises.judge.stand_in_rules import (
+    BY_A_NEWCOMER,
+    BYSTANDERS,
+    LEFT_OUT,
+    LINGERING,
+    STOOD_IN,
+    WENT_HOME,
+)
 from promises.judge.time_rules import COSTLY_STOPS, EXTRA_HEAD_START
 from promises.lab.conditions import PERFECT, Conditions
 from promises.lab.lab import FORGED, STORE_LEADER
@@ -55,6 +63,7 @@ CHANGES = [f"outcomes changed: {cause}" for cause in ("missed", "feed", "off_air
 IN_DOUBT = CHANGES[-1]
 ABSENCES = [f"outcomes absent: {why}" for why in ("down", "paused", "cut_off")]
 GONE = "outcomes absent: gone"
+UNREPORTED = "outcomes unreported"
 NEVER = math.inf
 
 
@@ -83,6 +92,9 @@ class Schedule:
     followed: bool = False
     stopped: tuple[str, ...] = ()
     fitted: bool = False
+    stand_ins: bool = False
+    join_s: float | None = None
+    receivers: int = RECEIVERS
 
     @property
     def needs(self) -> dict[str, int]:
@@ -121,13 +133,15 @@ class Schedule:
             options,
             self.faults,
             self.hosts,
-            RECEIVERS,
+            self.receivers,
             self.rival_towers,
             self.conditions,
             self.lodgers,
             self.followed,
             self.stopped,
             self.fitted,
+            self.stand_ins,
+            self.join_s,
         )
 
 
@@ -996,6 +1010,118 @@ SCHEDULES = {
     "random_1": _drawn(1),
     "random_2": _drawn(2),
 }
+
+
+def _stood_in(segments: int, faults: list[Fault], *must_see: str, **others: Any) -> Schedule:
+    """Unless `others` say otherwise, hosts have room for all, and only struck hosts' phones move."""
+    usual: dict[str, Any] = {
+        "must_see": [STOOD_IN, *must_see],
+        "must_not_see": [LEFT_OUT, LINGERING, BYSTANDERS, *CHANGES[:-1], UNREPORTED],
+        "hosts": 3,
+    }
+    return Schedule(segments, faults, stand_ins=True, **usual | others)
+
+
+def _vanishing(hosts: tuple[str, ...], at: float) -> list[Fault]:
+    """The cut keeps their links from closing."""
+    return on(hosts, Kind.CUT, at, NEVER) + on(hosts, Kind.WIPE, at + 0.1, NEVER)
+
+
+# Two segments in doubt, of a third of the hosts, leave 94% of twelve. With no stand-in, six do not.
+BEARS_TWO_SEGMENTS = ["--set=promise=0.9"]
+# A machine that is lost at 0.6 s into a second costs one segment. For a third, its phones would have
+# to move more than a second later than they should.
+STAND_IN_SCHEDULES = {
+    "calm": Schedule(
+        8,
+        [],
+        must_not_see=[LINGERING, BYSTANDERS, *CHANGES, *ABSENCES],
+        hosts=6,
+        stand_ins=True,
+    ),
+    "vanish": _stood_in(12, _vanishing(("host-1",), 1.6), options=BEARS_TWO_SEGMENTS),
+    # Three of them are relays. A host that is slow to find another may be stood in for too.
+    "a_third_at_once": _stood_in(
+        12,
+        _vanishing((*THREE_HOSTS, "host-12"), 1.6),
+        must_not_see=[LEFT_OUT, LINGERING, *CHANGES[:-1], UNREPORTED],
+        options=BEARS_TWO_SEGMENTS,
+        hosts=HOSTS,
+    ),
+    "goodbye": _stood_in(
+        6,
+        on("host-2", Kind.NOTICE, 1.6, NEVER),
+        must_not_see=[LEFT_OUT, LINGERING, BYSTANDERS, *CHANGES, UNREPORTED],
+    ),
+    "cut": _stood_in(18, on("host-1", Kind.CUT, 0.6, 5.6), WENT_HOME),
+    # Its collector hears only its own hosts, and gives them the others' phones while they can play.
+    "zone_cut": _stood_in(
+        9,
+        _zone("store-3", "collector-3", "host-7", "host-8", "host-9").faults,
+        must_not_see=[LEFT_OUT, *CHANGES, UNREPORTED],
+        hosts=9,
+    ),
+    "pause": _stood_in(16, on("host-1", Kind.PAUSE, 0.6, 3.6), WENT_HOME),
+    # Each dies with the guests of the one before. The last comes back on an empty disk.
+    "rolling_restart": _stood_in(
+        14,
+        on("host-1", Kind.KILL, 0.6, 2.1)
+        + on("host-2", Kind.POWER, 4.6, 6.1)
+        + on("host-3", Kind.WIPE, 8.6, 10.6),
+        options=BEARS_TWO_SEGMENTS,
+    ),
+    # The second host dies when the only collector left is the last to step in.
+    "collectors_lost": _stood_in(
+        10,
+        on(COLLECTORS[:2], Kind.KILL, 0.3, 8.3)
+        + on("host-1", Kind.KILL, 2.3, 7.3)
+        + on("host-2", Kind.KILL, 4.3, 7.3),
+    ),
+    # No collector hears all the hosts, and the first hears no other collector.
+    "collectors_half_connected": _stood_in(
+        9,
+        on("collector-1", Kind.CUT, 0.3, 8.3, "collector", "host-1", "host-2")
+        + on("collector-2", Kind.CUT, 0.3, 8.3, "host-3")
+        + on("collector-3", Kind.CUT, 0.3, 8.3, "host-4")
+        + on("host-5", Kind.KILL, 3.3, 7.3),
+        hosts=6,
+    ),
+    # It is then the only host that runs.
+    "join": _stood_in(
+        11, on(THREE_HOSTS[:2], Kind.KILL, 5.3, 9.3), BY_A_NEWCOMER, hosts=2, join_s=0.2
+    ),
+    # Each phone has its own process. Those of the guests are numbered next, and only they are killed.
+    "guests_crash": _stood_in(
+        8,
+        on("host-1", Kind.KILL, 0.6, 6.6)
+        + on(("host-2/20", "host-2/21", "host-2/22"), Kind.KILL, 3.3, 3.3),
+        options=["--phones=40"],
+        hosts=2,
+        receivers=20,
+    ),
+    # The crowd is sized for the loss of one host in three, and two are lost.
+    "no_room": _stood_in(
+        30,
+        on(THREE_HOSTS[:2], Kind.KILL, 0.6, 4.6),
+        LEFT_OUT,
+        "outcomes absent: down",
+        must_not_see=[*CHANGES, UNREPORTED],
+        options=NO_HEAD_START,
+        fitted=True,
+    ),
+    # No collector hears it, so another plays its phones on time while it plays them late.
+    "late_at_home": Schedule(
+        6,
+        on("host-1", Kind.CUT, -0.5, 6.5, "collector") + on("host-1/*", Kind.STARVE, 2.5, 5.5),
+        must_see=[OVERRULED],
+        verdict=None,
+        options=["--phones=12000"],
+        hosts=2,
+        alone=True,
+        stand_ins=True,
+    ),
+}
+SCHEDULES |= {f"stand_ins_{name}": schedule for name, schedule in STAND_IN_SCHEDULES.items()}
 SCHEDULES |= {
     f"{name}_over_tcp": replace(SCHEDULES[name], conditions=WITHOUT_UDP)
     for name in ("hosts", "hosts_cut_one_way", "towers", "first_tier", "brief_cuts_and_pauses")

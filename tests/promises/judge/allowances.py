@@ -142,6 +142,16 @@ class Allowances:
             excuses &= ~np.uint16(ABSENT)
         return excuses
 
+    def excuses_of_guests(self, segment: int) -> dict[int, Excuse]:
+        """By stand-in, from the faults that struck it or a receiver of its guests."""
+        excuses: dict[int, Excuse] = defaultdict(lambda: Excuse(0))
+        for grant in self._grants.get(segment, []):
+            if grant.receiver is None:
+                excuses[grant.host] |= grant.excuse
+            elif grant.receiver >= self._timeline.settings.receivers_per_host:
+                excuses[grant.host] |= grant.excuse & ~Excuse.FROZEN  # Another may have played.
+        return excuses
+
     def _outlasts_a_slot(self, spans: list[Span], segment: int, until: float = -math.inf) -> bool:
         """From when some slot of it was due to be sent, past its air time and `until`."""
         timeline, settings = self._timeline, self._timeline.settings
@@ -279,6 +289,9 @@ class Allowances:
                 since = max(since, kill.start - BYPASS_S)
             first = min(first, self._first_unsealed(kill, since))
             self._grant(kill, range(first, beyond), Excuse.UNREPORTED)
+            # Once others have played its phones, nobody waits for a disk that is empty.
+            if lost_disk and self._timeline.settings.stand_ins:
+                self._grant(kill, range(first, beyond), UNPROVEN)
 
     def _grant_loss(self, loss: Loss) -> None:
         """Without notice, a host is gone only from blocks that left wholly after it did."""

@@ -47,10 +47,12 @@ class Outcomes:
     layer: Numbers
     cause: Numbers
     absent: Numbers
+    # From 0, the host whose outcome counts. Only a run with stand-ins is asked for it.
+    host: Numbers | None = None
 
     def replaced(self, phones: Mask, others: "Outcomes") -> "Outcomes":
-        pairs = zip(vars(others).values(), vars(self).values())
-        return Outcomes(*(np.where(phones, other, own) for other, own in pairs))
+        facts = ("rows", "layer", "cause", "absent")
+        return Outcomes(*(np.where(phones, vars(others)[one], vars(self)[one]) for one in facts))
 
     def describe(self, phone: int) -> str:
         if not self.rows[phone]:
@@ -60,15 +62,19 @@ class Outcomes:
 
 
 def export(program: Path, directory: Path, settings: Settings) -> Iterator[Outcomes]:
-    command = [str(program), "export", str(directory)]
+    command = [str(program), "export", str(directory), *(["--hosts"] * settings.stand_ins)]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         assert process.stdout is not None
         yield from by_segment(process.stdout, settings.segments, settings.phones)
 
 
 def by_segment(csv: IO[bytes], segments: int, phones: int) -> Iterator[Outcomes]:
-    blocks = _blocks(csv)
-    waiting = np.empty((5, 0), np.int64)
+    header = csv.readline()
+    if not header.startswith(COLUMNS):
+        raise ValueError(f"the export begins with {header!r}")
+    has_hosts = header.startswith(COLUMNS + b",host")
+    blocks = _blocks(csv, header.count(b",") + 1, has_hosts)
+    waiting = np.empty((5 + has_hosts, 0), np.int64)
     for segment in range(segments):
         parts = [waiting]
         while not parts[-1].size or parts[-1][0, -1] <= segment:
@@ -87,11 +93,8 @@ def by_segment(csv: IO[bytes], segments: int, phones: int) -> Iterator[Outcomes]
         raise ValueError("the export goes on beyond the last segment")
 
 
-def _blocks(csv: IO[bytes]) -> Iterator[Numbers]:
-    """Tables whose rows are the segment, phone, layer, cause and absence."""
-    header = csv.readline()
-    if not header.startswith(COLUMNS):
-        raise ValueError(f"the export begins with {header!r}")
+def _blocks(csv: IO[bytes], width: int, has_hosts: bool) -> Iterator[Numbers]:
+    """Tables whose rows are the segment, phone, layer, cause, absence and perhaps the host."""
     while block := csv.read(BLOCK_BYTES) + csv.readline():
         text = np.frombuffer(block, np.uint8)
         separators = (text == ord(",")) | (text == ord("\n"))
@@ -99,12 +102,14 @@ def _blocks(csv: IO[bytes]) -> Iterator[Numbers]:
             separators &= np.cumsum(text == ord('"')) % 2 == 0
         ends = np.flatnonzero(separators)
         starts = np.insert(ends[:-1] + 1, 0, 0)
-        width = header.count(b",") + 1
         fields = [(text, starts[i::width], ends[i::width]) for i in (0, 1, 3, 4, 5)]
         numbers = [_numbers(*field) for field in fields[:3]]
         causes = _words(*fields[3], [cause.name.lower() for cause in Cause])
         absences = _words(*fields[4], ["", "down", "paused", "cut_off", "gone"])
-        yield np.stack([*numbers, causes, absences])
+        table = [*numbers, causes, absences]
+        if has_hosts:
+            table.append(_numbers(text, starts[6::width] + len("host-"), ends[6::width]) - 1)
+        yield np.stack(table)
 
 
 def _numbers(text: Bytes, starts: Numbers, ends: Numbers) -> Numbers:

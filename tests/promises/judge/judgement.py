@@ -28,6 +28,7 @@ from promises.judge.outcome_rules import ONLY_STALLED, SegmentCheck
 from promises.judge.plan_rules import check_plans, explain_outages, stalled_outages
 from promises.judge.report_rules import Reports, check_reports
 from promises.judge.stalls import Leaves
+from promises.judge.stand_in_rules import StandInCheck
 from promises.judge.time_rules import MarginCheck, check_releases
 from promises.judge.timeline import Timeline
 from promises.judge.verdict_rules import Tally
@@ -79,7 +80,8 @@ def judge(case: Case) -> Findings:
     check_releases(case.history, timeline, findings)
     _check_nodes(case.history, timeline, findings)
     acknowledged = check_reports(case.history, timeline, findings)
-    _check_outcomes(case, timeline, leaves, acknowledged, findings)
+    stand_ins = StandInCheck(timeline, Links(timeline, addresses).unfed, findings)
+    _check_outcomes(case, timeline, leaves, acknowledged, stand_ins, findings)
     return findings
 
 
@@ -96,22 +98,27 @@ def _check_outcomes(
     timeline: Timeline,
     leaves: Leaves,
     acknowledged: Reports,
+    stand_ins: StandInCheck,
     findings: Findings,
 ) -> None:
     settings = case.run.settings
     tally, unstalled, sample = Tally(settings), Tally(settings), LayerSample(case.run)
     shapes = {plan.segment: plan.shape for plan in case.history.of(Committed)}
-    exports = [export(case.program, each.path, settings) for each in (case.run, *case.simulations)]
+    exports = [
+        export(case.program, each.path, each.settings) for each in (case.run, *case.simulations)
+    ]
     margins = MarginCheck(case.history, timeline, findings)
     withheld = {(seen.segment, index_of(seen.node)) for seen in case.history.of(Withheld)}
     was_off_air = False
     for segment, (outcomes, *simulated) in enumerate(zip(*exports, strict=True)):
         reference = simulated[_proposer(case, segment, shapes.get(segment), findings)]
-        check = SegmentCheck(segment, outcomes, reference, timeline, leaves.of(segment), findings)
+        leave = leaves.of(segment)
+        check = SegmentCheck(segment, outcomes, reference, timeline, leave, findings)
         check.check_outcomes()
         batches = case.run.batches(segment)
         check.check_batches(batches, acknowledged)
         check.check_supply(batches, withheld)
+        stand_ins.add(segment, outcomes, check.unchanged, leave, batches)
         margins.add(segment, outcomes, reference)
         if was_off_air and check.unchanged.all():
             findings.figures[RETURNS] += 1
@@ -127,8 +134,9 @@ def _check_outcomes(
     tally.check_share(findings)
     weigh_stalls(unstalled, findings)
     command = [str(case.program), "report", str(case.run.path), "--json"]
-    report = subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout
-    tally.check_verdict(json.loads(report), findings)
+    report = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
+    tally.check_verdict(report, findings)
+    stand_ins.check_verdict(report)
 
 
 def weigh_stalls(unstalled: Tally, findings: Findings) -> None:

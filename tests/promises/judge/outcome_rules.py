@@ -5,8 +5,9 @@ from collections.abc import Set
 import numpy as np
 
 from promises.judge.allowances import COVERED_S, Excuse
-from promises.judge.export import Absence, Cause, Mask, Numbers, Outcomes
+from promises.judge.export import Absence, Cause, Mask, Outcomes
 from promises.judge.findings import Findings, Rule
+from promises.judge.precedence import Contest
 from promises.judge.report_rules import Reports
 from promises.judge.stalls import Leave
 from promises.judge.timeline import LARGEST_COHORT, Timeline
@@ -15,26 +16,15 @@ from promises.run_directory import Batch
 ONLY_STALLED = "outcomes that only a stall can have changed"
 OVERDUE = "blocks that came late to an untouched host"
 WITHHELD = "blocks that an untouched host held back"
+OVERRULED = "timely guests that gave way to a late try at home"
+# A guest is held to these by what befell its stand-in.
+OF_THE_PLAYER = Excuse.LOWER | Excuse.FROZEN | Excuse.DEAD | Excuse.UNFED
 EVIDENCE = {
     Absence.DOWN: Excuse.DOWN,
     Absence.PAUSED: Excuse.PAUSED,
     Absence.CUT_OFF: Excuse.CUT_OFF,
     Absence.GONE: Excuse.GONE,
 }
-
-
-def standings(batch: Batch) -> Numbers:
-    """By seat: late or crashed with the whole block, decided by the radio, other, doubt, absent."""
-    causes = np.broadcast_to(batch.causes, batch.layers.shape)
-    had_block = not (batch.lacked_slots or batch.stands_for_a_gap)
-    is_late = (causes == Cause.MISSED) & (not batch.is_draft)
-    kinds = (
-        (batch.absent, 4 + (batch.layers == 0)),
-        ((causes == Cause.IN_DOUBT) | (causes == Cause.MISSED) & batch.is_draft, 3),
-        (had_block & (is_late | batch.crashed), 0),
-        ((causes < Cause.FAILED) | had_block & (causes == Cause.FAILED), 1),
-    )
-    return np.select([seats for seats, _ in kinds], [standing for _, standing in kinds], 2)
 
 
 class SegmentCheck:
@@ -52,9 +42,16 @@ class SegmentCheck:
         self._simulated = simulated
         self._timeline = timeline
         self._findings = findings
-        self._excuses = leave.excuses
         self._leave = leave
         self._reported = run.rows > 0
+        self._homes = timeline.settings.hosts_of(np.arange(len(run.rows)))
+        self._players = self._homes if run.host is None else run.host
+        self._is_guest: Mask = self._reported & (self._players != self._homes)
+        self._excuses = leave.excuses.copy()
+        for player in np.unique(self._players[self._is_guest]).tolist():
+            guests = self._is_guest & (self._players == player)
+            self._excuses[guests] &= np.uint16(Excuse.UNPROMISED)
+            self._excuses[guests] |= np.uint16(leave.of_guests.get(player, 0) & OF_THE_PLAYER)
         self._present = self._reported & (run.absent == Absence.PRESENT)
         self.unchanged: Mask = (
             self._present & (run.layer == simulated.layer) & (run.cause == simulated.cause)
@@ -88,21 +85,14 @@ class SegmentCheck:
         if len({digest for batch in batches for digest in batch.plans_heard}) > 1:
             self._complain(Rule.ONE_PLAN, "the hosts heard two plans")
 
-        # Where incarnations overlap, the first standing counts, and then the lower layer.
-        nothing, step = 0xFFFF, 0x100
-        ranks = np.full(len(self._excuses), nothing)
-        played = {batch.host for batch in batches if not batch.stands_for_a_gap}
-        for batch in batches:
-            if batch.stands_for_a_gap and batch.host in played and not batch.layers.any():
-                continue
-            # A draft's key has the complement of its incarnation, and it gives way to its batch.
-            if batch.is_draft and (batch.host, batch.incarnation ^ 2**64 - 1) in stored:
-                continue
-            seats = self._timeline.settings.phones_of(batch.host)
-            ranks[seats] = np.minimum(ranks[seats], standings(batch) * step + batch.layers)
-        altered = ~self._reported | (self._run.layer != ranks % step)
-        self._forbid(Rule.DURABLE, (ranks != nothing) & altered)
-        self._forbid(Rule.COUNTED_ONCE, (ranks == nothing) & (self._run.layer > 0))
+        contest = Contest(self._timeline.settings, batches)
+        altered = ~self._reported | (self._run.layer != contest.layers)
+        self._forbid(Rule.DURABLE, contest.is_entered & altered & ~contest.overruled)
+        self._forbid(Rule.DEADLINE, contest.overruled & (altered | self._is_guest))
+        self._forbid(Rule.COUNTED_ONCE, ~contest.is_entered & (self._run.layer > 0))
+        self._forbid(Rule.COUNTED_ONCE, self._reported & (self._players != contest.players))
+        if contest.overruled.any():
+            self._findings.figures[OVERRULED] += int(contest.overruled.sum())
 
     def check_supply(self, batches: list[Batch], withheld: Set[tuple[int, int]]) -> None:
         """A small crowd would not feel a late block. `withheld` has segments and their hosts."""
@@ -135,8 +125,7 @@ class SegmentCheck:
 
     def _check_cut_off_together(self) -> None:
         """The evidence is the host's, so it holds for all its phones, however they decoded."""
-        hosts = self._timeline.settings.hosts_of(np.arange(len(self._present)))
-        cut_off = np.isin(hosts, hosts[self._run.absent == Absence.CUT_OFF])
+        cut_off = np.isin(self._players, self._homes[self._run.absent == Absence.CUT_OFF])
         self._forbid(Rule.ABSENCE, cut_off & self._present & (self._run.cause != Cause.FAILED))
 
     def _check_changes(self) -> None:

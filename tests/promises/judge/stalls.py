@@ -1,6 +1,6 @@
 """What stalls of the whole machine add to the faults' excuses: those of a pause of every node."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -27,6 +27,8 @@ class Leave:
     only_stalled: Mask
     # A fault has lately struck these.
     struck: Mask
+    # By stand-in, what may become of its guests.
+    of_guests: Mapping[int, Excuse]
 
 
 def _pauses(timeline: Timeline) -> list[Fault]:
@@ -59,4 +61,5 @@ class Leaves:
         stalled = added & np.uint16(LOSSES | UNPROVEN) != 0
         only_stalled = stalled & (by_faults & np.uint16(LOSSES) == 0)
         may_be_off_air = segment in self._by_both.off_air
-        return Leave(excuses, may_be_off_air, stalled, only_stalled, by_faults != 0)
+        of_guests = self._by_both.excuses_of_guests(segment)
+        return Leave(excuses, may_be_off_air, stalled, only_stalled, by_faults != 0, of_guests)

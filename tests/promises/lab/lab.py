@@ -74,14 +74,30 @@ class Lab:
         self._for_good = contextlib.ExitStack()
         self._forged: list[int] = []
         self.nodes: dict[str, LabNode] = {}
-        shim = compile_c("disk_shim", home, "-shared", "-fPIC")
+        self._faults = faults
+        self._shim = compile_c("disk_shim", home, "-shared", "-fPIC")
         for node in self.cluster.nodes:
-            own = home / "nodes" / node.name
-            disk = Disk(own, {fault.kind for fault in faults if fault.node == node.name}, shim)
-            command = [str(program), "node", str(self.cluster.path), node.name, "--once"]
-            if rival_towers and node.name == "tower-2":
-                command.append("--assume-independent")
-            self.nodes[node.name] = LabNode(node, command, disk, own / "log", self._log)
+            is_a_rival = rival_towers and node.name == "tower-2"
+            self._add_node(node, *["--assume-independent"] * is_a_rival)
+
+    def _add_node(self, node: Node, *options: str) -> None:
+        own = self._home / "nodes" / node.name
+        kinds = {fault.kind for fault in self._faults if fault.node == node.name}
+        command = [str(self._program), "node", str(self.cluster.path), node.name, "--once"]
+        disk = Disk(own, kinds, self._shim)
+        added = LabNode(node, [*command, *options], disk, own / "log", self._log)
+        # Another thread may be tending the nodes.
+        self.nodes = self.nodes | {node.name: added}
+
+    def add_host(self, at: float) -> None:
+        """With new keys and a machine of its own, at that time of the wall clock."""
+        time.sleep(max(0.0, at - now()))
+        command = [str(self._program), "add-hosts", str(self.cluster.path), "--count=1"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        host = Cluster(self.cluster.path).with_role("host")[-1]
+        host = replace(host, address=address(len(self.nodes)))
+        self._network.attach(host.address)
+        self._add_node(host)
 
     def tend(self) -> None:
         for node in self.nodes.values():

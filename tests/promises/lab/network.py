@@ -55,10 +55,11 @@ def _inside(machine: str) -> tuple[str, ...]:
 class Network:
     def __init__(self, nodes: list[Node], conditions: Conditions, scratch: Path) -> None:
         self._chain_numbers = itertools.count()
+        self._frames = JUMBO_FRAMES if conditions == PERFECT else SINGLE_FRAMES
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         ip(f"link set lo up\naddress add {HUB}/32 dev lo")
         for machine in dict.fromkeys(node.address for node in nodes):
-            self._attach(machine, JUMBO_FRAMES if conditions == PERFECT else SINGLE_FRAMES)
+            self.attach(machine)
         counters = "\n".join(f"add counter ip lab {name}" for name, _ in COUNTERS.values())
         parents, hosts = _addresses(nodes, "tower", "host"), _addresses(nodes, "host")
         feed = f'oifname != "detour*" ip saddr {parents} ip daddr {hosts}'
@@ -120,8 +121,9 @@ class Network:
         yield
         nft(f"flush chain {chain}\ndelete chain {chain}")
 
-    def _attach(self, machine: str, frames: str) -> None:
+    def attach(self, machine: str) -> None:
         """Its address also names its namespace and its link."""
+        frames = self._frames
         ip(
             f"""netns add {machine}
                 link add name {machine} {frames} type veth peer name hub {frames} netns {machine}

@@ -39,6 +39,7 @@ RECEIVERS_STARTED_PER_S = 300
 USAGE_EVERY_S = 30.0
 LOOK_EVERY_S = 0.23
 FIT = "--phones=5000000", "--fit"
+STAND_INS = ("--stand-ins=always",)
 OFF_AIR_NOTICES = "times that run said that segments were off air"
 STALE_TIMES = "acknowledgements in the next run that took longer than all of it"
 
@@ -63,6 +64,9 @@ class Trial:
     stopped: tuple[str, ...] = ()
     # The crowd is as large as `--fit` makes it.
     fitted: bool = False
+    stand_ins: bool = False
+    # When one more host is added to the cluster, in run time.
+    join_s: float | None = None
 
     @property
     def wait_s(self) -> int:
@@ -143,7 +147,9 @@ class _Rehearsal:
         )
         self._tend_until(lambda: self._lab.store_leader() is not None, START_LIMIT_S)
         self._lab.keep_old_copies()
-        operator = self._start_run("run", [*self._trial.options, *(FIT * self._trial.fitted)])
+        trial = self._trial
+        options = [*trial.options, *FIT * trial.fitted, *STAND_INS * trial.stand_ins]
+        operator = self._start_run("run", options)
         started = self._started = self._await_air(operator)
         settings = Settings((self._home / "run" / "run.json").read_text())
         faults = self._strike_and_watch(operator, started, settings)
@@ -171,9 +177,13 @@ class _Rehearsal:
         lab, stopped = self._lab, self._trial.stopped
         threading.Thread(target=lab.watch_openings, args=(started, settings), daemon=True).start()
         with concurrent.futures.ThreadPoolExecutor(1 + len(stopped)) as threads:
+            join_s = self._trial.join_s
+            joins = [] if join_s is None else [threads.submit(lab.add_host, started.latest + join_s)]
             stops = [threads.submit(lab.stop_at_work, each, started, settings) for each in stopped]
             faults = self._strike_all(operator, started.latest)
-            self._tend_until(lambda: all(stop.done() for stop in stops))
+            self._tend_until(lambda: all(job.done() for job in (*stops, *joins)))
+        for join in joins:
+            join.result()
         return faults + [pause for stop in stops for pause in stop.result()]
 
     def _strike_all(self, operator: Operator, start: float) -> list[Fault]:

@@ -182,6 +182,20 @@ BUGS = {
             "VerdictTest.CountsEachGroupAgainstItsOwnTarget",
         ),
         Bug(
+            "guest-counted-beside-its-home",
+            "stand_ins_goodbye",
+            Rule.COUNTED_ONCE,
+            "results",
+            "StandInsTest.AGuestCountsOnceInPlaceOfAnAbsence",
+        ),
+        Bug(
+            "guest-overrules-a-late-decode",
+            "stand_ins_late_at_home",
+            Rule.DEADLINE,
+            "results",
+            "StandInsTest.ItMendsWhatItsHomeNeverBeganButNotWhatWasLateThere",
+        ),
+        Bug(
             "overload-called-absence",
             "overload",
             Rule.ABSENCE,
