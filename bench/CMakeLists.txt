@@ -33,3 +33,5 @@ target_include_directories(stand_in_survey PRIVATE ../tests)
 
 layercast_bench(beat_bench layercast::standins layercast::node CLI11::CLI11)
 target_include_directories(beat_bench PRIVATE ../tests)
+
+layercast_bench(probe_bench layercast::control CLI11::CLI11 fmt::fmt)

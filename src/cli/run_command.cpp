@@ -39,9 +39,9 @@ namespace {
 
 constexpr double kLongestWaitSeconds = 86400;
 
-// Two significant digits, rounded down.
-std::uint32_t round_number(std::uint32_t count) {
-  return count < 100 ? count : 10 * round_number(count / 10);
+// Rounded down, so that its significant digits make a number below `limit`.
+std::uint32_t round_number(std::uint32_t count, std::uint32_t limit) {
+  return count < limit ? count : 10 * round_number(count / 10, limit);
 }
 
 // Printing to a terminal that has hung up fails, which would cost the run its page.
@@ -70,9 +70,12 @@ class RunCommand : public Command {
                      "Receiver processes on each host; up to 40 on a cluster");
     options.optional("--min-hosts", min_hosts_,
                      "On a cluster, go ahead with this many hosts; nine tenths");
-    options.choice("--stand-ins", choice_.stand_ins, std::array{"auto", "always", "never"},
+    options.choice("--stand-ins", choice_.stand_ins.when, std::array{"auto", "always", "never"},
                    "Whether hosts play the phones of one that is away or slow; auto, which is "
                    "between hosts that share no core");
+    options.optional("--survive", choice_.stand_ins.survive,
+                     "Leave stand-ins room for the loss of this share of the machines; a tenth, or "
+                     "one machine");
     options.flag("--replace", replace_, "On a cluster, end the run that is on air");
     options.flag("--force", force_, "Run although the machine or cluster cannot carry the load");
     options.flag("--fit", fit_, "Rehearse only as many phones as the machine or cluster can carry");
@@ -110,6 +113,16 @@ class RunCommand : public Command {
     }
     if (min_hosts_ && !cluster_) throw BadInput("--min-hosts needs --cluster");
     if (replace_ && !cluster_) throw BadInput("--replace needs --cluster");
+    const auto& [when, survive] = choice_.stand_ins;
+    if (survive && !(*survive >= 0 && *survive < 1)) {
+      throw BadInput("--survive must be a share of at least 0 and below 1, such as 0.1");
+    }
+    if (survive > 0 && when == StandIns::kNever) {
+      throw BadInput("--survive needs stand-ins, so it does not go with --stand-ins never");
+    }
+    if (survive > 0 && when == StandIns::kAuto && !cluster_) {
+      throw BadInput("on one machine, --survive needs --stand-ins always");
+    }
   }
 
   ExitStatus run_here(const Scenario& scenario) {
@@ -127,7 +140,8 @@ class RunCommand : public Command {
     const LoopbackLayout ports(sizing.hosts);
     RunSettings settings = settings_for(planner, ports.layout(), sizing.receivers_per_host);
     if (sizing.hosts > 1) settings.sharing.assign(sizing.hosts, sizing.hosts);
-    settings.stand_ins = choice_.stand_ins == StandIns::kAlways;
+    settings.stand_ins = !sizing.rooms.empty();
+    settings.rooms = sizing.rooms;
     settings.scenario.extra_head_start = sizing.extra_head_start;
     RunDirectory run = begin(settings);
     RehearsalOptions options = rehearsal_options();
@@ -144,9 +158,11 @@ class RunCommand : public Command {
 
   // It refuses instead, unless the user asked for a crowd that fits.
   Scenario smaller_crowd(const Scenario& scenario, std::uint32_t phones_that_fit,
-                         const Shortage& refusal) const {
-    // The advice must hold when a neighbour on the same physical core halves the speed.
-    const std::uint32_t phones = round_number(phones_that_fit * 0.6);
+                         const Shortage& refusal, double sure_share = kSureShare) const {
+    // Advice must also hold when all machines are timed again.
+    const std::uint32_t phones = fit_ && sure_share > kSureShare
+                                     ? round_number(phones_that_fit * sure_share, 1000)
+                                     : round_number(phones_that_fit * kSureShare, 100);
     if (phones < scenario.groups.size()) refuse(refusal);
     const std::string problem = fmt::format("this {} cannot carry {} phones: {}", carrier(),
                                             scenario.phones(), refusal.limit);
@@ -200,15 +216,15 @@ class RunCommand : public Command {
     while (true) {
       if (!choice_.receivers_per_host && !force_) {
         const std::uint32_t best =
-            best_receivers_per_host(draft.scenario, draft.hosts, receivers, machines);
+            best_receivers_per_host(draft.scenario, draft.hosts, receivers, machines, choice_.stand_ins);
         if (std::exchange(receivers, best) != best) {
           announce(fmt::format("So many receivers would hold each other up. Trying {}.", best));
           return std::nullopt;
         }
       }
-      const Dealing dealing = deal_phones(draft.scenario, draft.hosts, receivers, machines);
+      const Dealing dealing = deal_phones(draft.scenario, draft.hosts, receivers, machines, choice_.stand_ins);
       if (dealing.phones_that_fit < draft.scenario.phones() && !force_) {
-        planner.emplace(smaller_crowd(draft.scenario, dealing.phones_that_fit, dealing));
+        planner.emplace(smaller_crowd(draft.scenario, dealing.phones_that_fit, dealing, dealing.sure_share));
         if (refuse_small_budget(*planner, scenario_.request(), json_))
           return ExitStatus::kBudgetTooSmall;
         draft = settings_for(*planner, layout, receivers);
@@ -262,6 +278,9 @@ class RunCommand : public Command {
     settings.deal = dealing.deal;
     settings.left_out = dealing.left_out;
     settings.sharing = dealing.sharing;
+    settings.stand_ins = !dealing.rooms.empty();
+    settings.machines = dealing.machines;
+    settings.rooms = dealing.rooms;
     settings.scenario.extra_head_start = dealing.extra_head_start;
     settings.receivers_per_host = std::min(receivers_per_host, settings.assignment().most_seats());
     return settings;
@@ -306,7 +325,7 @@ class RunCommand : public Command {
   ScenarioOptions scenario_;
   Path out_;
   std::optional<Path> cluster_;
-  ProcessChoice choice_;
+  ProcessChoice choice_{.stand_ins = {StandIns::kAuto}};
   std::optional<std::uint32_t> min_hosts_;
   // Runs a load that sizing refuses, which gains up to the slack that sizing keeps. It is off,
   // because an overload is charged to the cell. Turn it on to find a machine's limit. See

@@ -141,6 +141,21 @@ TEST(RunSettings, SayForEveryHostHowManyShareItsCores) {
   }
 }
 
+TEST(RunSettings, GiveAHostThatWasNotTimedTheLargestRoom) {
+  RunSettings settings = elaborate_settings();
+  settings.hosts = 3;
+  settings.deal = std::make_shared<const Deal>(std::vector{1U, 0U, 0U});
+  settings.left_out = {2};
+  settings.rooms = {{700, 0.9375, Duration(12'345)}, {}, {}};
+  const std::string text = serialize(settings);
+  const RunSettings read = parse_run_settings(text);
+  EXPECT_EQ(read.rooms, settings.rooms);
+  EXPECT_EQ(read.room_of(1), HostRoom());
+  EXPECT_EQ(read.room_of(2), settings.rooms[0]);
+  EXPECT_EQ(read.room_of(3), settings.rooms[0]);
+  EXPECT_THROW(parse_run_settings(changed(text, "0.9375", "-1")), BadInput);
+}
+
 TEST(RunSettings, NameTheVideoFilesWithoutOpeningThem) {
   RunSettings settings = elaborate_settings();
   settings.scenario.video = {.sizes = {{1, 2, 3, 4}, {5, 0, 7, 8}},

@@ -10,6 +10,7 @@
 
 #include "cluster/control/sizing/restarts.h"
 #include "cluster/feed/uplink/tree.h"
+#include "cluster/standins/rules.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline control {
@@ -19,6 +20,10 @@ using Cards = std::vector<std::uint32_t>;
 
 // Below this share of the least room, the deal does not follow the noise of a measurement.
 constexpr double kEvenlyDealtShare = 0.5;
+
+// How full a machine may be while others can take what it has no time for: as full as if it had to
+// leave room for the loss of a tenth.
+constexpr double kFullestShare = 0.9 * StandInRules().fill;
 
 // More cards follow the room more closely, but leave fewer rounds to spread each group over all
 // hosts. With n phones to a host, these keep both errors near 1 / sqrt(n).
@@ -43,6 +48,7 @@ Cards cards_in_proportion(std::uint32_t phones, const std::vector<double>& room)
 
 // A rented core is up to twice as fast while its neighbour idles, and a timing cannot tell whether
 // it did. Others with the same processor can: each counts as no faster than the slowest tenth.
+// That fills those at the tenth most, so it is only for phones that cannot move.
 std::vector<ClusterMachine> without_luck(std::span<const ClusterMachine> timed) {
   std::map<std::string, std::vector<PhoneCost>> alike;
   for (const ClusterMachine& one : timed)
@@ -65,6 +71,17 @@ std::vector<std::uint32_t> sharing_of(std::uint32_t hosts,
     for (const std::uint32_t host : machine.hosts) sharing[host] = machine.hosts.size();
   }
   return sharing;
+}
+
+// Each host that is on none counts as a machine of its own.
+std::vector<std::uint32_t> numbers_of(std::uint32_t hosts,
+                                      std::span<const ClusterMachine> machines) {
+  std::vector<std::uint32_t> numbers(hosts);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  for (const ClusterMachine& machine : machines) {
+    for (const std::uint32_t host : machine.hosts) numbers[host] = machine.hosts.front();
+  }
+  return numbers;
 }
 
 std::string limit_of(const Scenario& scenario, std::span<const ClusterMachine> machines,
@@ -171,11 +188,52 @@ Duration extra_head_start_on(const ClusterMachine& machine, const Scenario& scen
       tenants.phones * costs.phone.cores / share_beside_restarts(machine, scenario));
 }
 
+bool has_hosts_apart(std::span<const ClusterMachine> machines) {
+  return std::ranges::count_if(machines, [](const ClusterMachine& machine) {
+           return !machine.hosts.empty() && !machine.is_guessed;
+         }) > 1;
+}
+
+HostRoom room_for_stand_ins(const ClusterMachine& machine, const Scenario& scenario,
+                            const Tenants& tenants) {
+  const auto& [cores, costs, processor] = machine.speed;
+  HostRoom room = room_of_a_host(cores, scenario, costs, with_guest_receivers(tenants, cores));
+  room.phones *= share_beside_restarts(machine, scenario);
+  return room;
+}
+
+// Lowers the crowd that fits to one that outlives the loss. The rooms are in place, if any.
+void leave_spare_room(Dealing& dealing, std::span<const ClusterMachine> machines,
+                      const StandInChoice& choice) {
+  std::vector<double> of_machines;
+  std::vector<double> of_hosts;
+  for (const ClusterMachine& machine : machines) {
+    if (dealing.rooms.empty() || machine.hosts.empty()) continue;
+    const double each = dealing.rooms[machine.hosts.front()].phones;
+    of_machines.push_back(each * machine.hosts.size());
+    of_hosts.insert(of_hosts.end(), machine.hosts.size(), each);
+  }
+  const Survivors left =
+      survivors_of(choice.when == StandIns::kAlways ? of_hosts : of_machines, choice);
+  if (left.phones < dealing.phones_that_fit) {
+    static_cast<Shortage&>(dealing) = left;
+    dealing.phones_that_fit = left.phones;
+  }
+  if (const double all = std::reduce(of_machines.begin(), of_machines.end());
+      all > 0 && has_hosts_apart(machines)) {
+    const double largest = std::ranges::max(of_machines);
+    const double staying = std::min(all, left.phones / StandInRules().fill);
+    dealing.sure_share = 1 - (1 - kSureShare) * largest / std::max(staying, largest);
+  }
+}
+
 }  // namespace
 
 Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t receivers_per_host,
-                    std::span<const ClusterMachine> timed) {
-  const std::vector<ClusterMachine> machines = without_luck(timed);
+                    std::span<const ClusterMachine> timed, const StandInChoice& choice) {
+  const bool can_mend_timings = choice.when != StandIns::kNever && has_hosts_apart(timed);
+  const std::vector<ClusterMachine> machines =
+      can_mend_timings ? std::vector(timed.begin(), timed.end()) : without_luck(timed);
   Cards cards(hosts);
   for (const ClusterMachine& machine : machines) {
     for (const std::uint32_t host : machine.hosts) cards[host] = 1;
@@ -197,7 +255,7 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
   const auto room_with = [&](std::size_t machine, std::uint32_t seats) {
     const Room room = room_on(machines[machine], scenario, tenants_with(machine, seats));
     if (room.refusal) refusal = room.refusal;
-    return room.for_each_host;
+    return room.for_each_host * (can_mend_timings ? kFullestShare / kUsableShare : 1);
   };
   std::vector<double> room(hosts);
   double least_room = HUGE_VAL;
@@ -216,6 +274,9 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
   if (cards != Cards(hosts, 1)) dealing.deal = std::make_shared<const Deal>(std::move(cards));
 
   const PhoneAssignment assignment{phones, hosts, receivers_per_host, dealing.deal};
+  if (can_mend_timings || choice.when == StandIns::kAlways) dealing.rooms.resize(hosts);
+  if (can_mend_timings && choice.when == StandIns::kAuto) dealing.machines = numbers_of(hosts, machines);
+  std::optional<Shortage> outright;
   for (std::size_t index = 0; index < machines.size(); ++index) {
     const ClusterMachine& machine = machines[index];
     std::uint32_t seats = 0;
@@ -226,24 +287,33 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
         std::max(dealing.extra_head_start,
                  extra_head_start_on(machine, scenario, tenants_with(index, seats)));
 
-    if (const auto own = refuse_outright(machine, scenario, nodes[index])) {
-      refusal = at_machine_of(first_node_of(machine), *own);
-      fit = 0;
-      break;
+    if (const auto own = refuse_outright(machine, scenario, nodes[index]); own && !outright)
+      outright = at_machine_of(first_node_of(machine), *own);
+
+    // Where no phone of its own could keep time, no guest could.
+    for (const std::uint32_t host : machine.hosts) {
+      if (dealing.rooms.empty() || (seats == 0 && room[host] == 0)) continue;
+      dealing.rooms[host] = room_for_stand_ins(machine, scenario, tenants_with(index, seats));
     }
+  }
+  if (outright) {
+    refusal = outright;
+    fit = 0;
   }
   dealing.phones_that_fit = fit;
   static_cast<Shortage&>(dealing) =
       fit == 0 && refusal ? *refusal
                           : Shortage{limit_of(scenario, machines, fit), "more or faster hosts"};
+  leave_spare_room(dealing, machines, choice);
   return dealing;
 }
 
 std::uint32_t best_receivers_per_host(const Scenario& scenario, std::uint32_t hosts,
-                                      std::uint32_t most, std::span<const ClusterMachine> timed) {
+                                      std::uint32_t most, std::span<const ClusterMachine> timed,
+                                      const StandInChoice& choice) {
   constexpr double kClearGain = 1.1;  // More than two timings differ.
   const auto fit = [&](std::uint32_t receivers) {
-    return deal_phones(scenario, hosts, receivers, timed).phones_that_fit;
+    return deal_phones(scenario, hosts, receivers, timed, choice).phones_that_fit;
   };
   double to_beat = fit(most);
   if (to_beat >= scenario.phones()) return most;

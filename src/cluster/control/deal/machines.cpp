@@ -64,6 +64,7 @@ MachineSpeed slowest_host_in(std::span<const ClusterMachine> machines) {
     own.cores *= machine.hosts.size() / machine.speed.cores;
     slowest.costs.phone = std::ranges::max(slowest.costs.phone, own, {}, &PhoneCost::cores);
   }
+  slowest.costs.phone.drill = {};
   return slowest;
 }
 
@@ -85,7 +86,7 @@ void add_untold_hosts(std::span<const MusteredNode> nodes, std::vector<ClusterMa
     if (const std::set<std::size_t>& there = listed[one.node.address]; there.size() == 1) {
       machines[*there.begin()].hosts.push_back(one.node.index);
     } else {
-      machines.push_back({slowest, {one.node.index}});
+      machines.push_back({.speed = slowest, .hosts = {one.node.index}, .is_guessed = true});
     }
   }
 }

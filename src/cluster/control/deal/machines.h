@@ -26,6 +26,7 @@ struct ClusterMachine {
   MachineSpeed speed;
   std::vector<std::uint32_t> hosts;
   std::vector<Node> back_end;
+  bool is_guessed = false;  // Its one host could not tell, and may really share another's cores.
 };
 
 // Nodes with one cores_id() under several names are either containers on one machine, or clones.

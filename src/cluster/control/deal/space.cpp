@@ -38,6 +38,11 @@ std::optional<Shortage> refuse_memory_of(const RunSettings& settings, std::size_
     Tenants own = count_roles({&node, 1});
     own.phones = node.role == RoleKind::kHost ? settings.assignment().seats(node.index) : 0;
     own.receivers = std::min(own.phones, settings.receivers_per_host);
+    if (settings.stand_ins && node.role == RoleKind::kHost) {
+      const std::uint32_t hosts_here = settings.sharing.empty() ? 1 : settings.sharing[node.index];
+      own = with_guest_receivers(own, resources->cores / hosts_here);
+      own.guests = std::min(settings.room_of(node.index).phones, settings.scenario.phones());
+    }
     const double more =
         std::max(0.0, memory_for(settings.scenario, stored_plan, own) - resources->held_memory);
     for (const auto& [key, free] : resources->free_memory) {

@@ -7,7 +7,9 @@
 
 #include "cluster/feed/protocol/feed_schedule.h"
 #include "cluster/layout/layout.h"
+#include "cluster/receiver/cohorts.h"
 #include "cluster/receiver/lean_heap.h"
+#include "cluster/receiver/result_table.h"
 #include "cluster/receiver/timetable.h"
 #include "core/coding/air.h"
 
@@ -30,6 +32,7 @@ constexpr double kHostCores = 0.03;  // With its parents' and the collectors' wo
 constexpr double kHostSecondsPerByte = 6e-9;
 constexpr double kHostBytes = 10e6;
 constexpr double kSegmentsHeldByHost = 16;
+constexpr double kBytesOfAGuest = 12;  // In each open segment.
 
 // A crowd is heavy if it fills this share of its room, unless its phones need next to no CPU. See
 // journal/decisions/stalled-cores.md.
@@ -115,6 +118,11 @@ double cores_to_wake(const Scenario& scenario, double receivers, Duration block)
 
 double plans_held_by_tower(const Scenario& scenario) {
   return std::min(scenario.segments, scenario.plan_ahead + 1);
+}
+
+Tenants with_guest_receivers(Tenants tenants, double cores) {
+  if (tenants.hosts > 0) tenants.guest_receivers = tenants.hosts * std::ceil(cores / tenants.hosts);
+  return tenants;
 }
 
 Load load_on(double cores, const Scenario& scenario, const Costs& costs, const Tenants& tenants) {
@@ -209,12 +217,17 @@ double memory_for(const Scenario& scenario, std::size_t stored_plan, const Tenan
   const double lead = segment * to_seconds(FeedSchedule(scenario).ahead()) /
                       to_seconds(scenario.times().frame_length());
   const std::uint32_t phones_each = std::max(1U, tenants.phones / std::max(1U, tenants.receivers));
-  const double cohort =
-      LeanHeap::first_bytes(scenario, phones_each) - LeanHeap::first_bytes(scenario, 1);
+  const auto receiver_of = [&](std::uint32_t phones) {
+    return kReceiverBytes + (LeanHeap::first_bytes(scenario, phones) -
+                             static_cast<double>(LeanHeap::first_bytes(scenario, 1)));
+  };
+  const double for_guests = tenants.guest_receivers * receiver_of(kLargestCohort) +
+                            kBytesOfAGuest * ResultTable::rows_for(scenario) * tenants.guests;
   const double plans = std::min(kPlansHeldByStore, 1.0 * kTowers * scenario.segments);
   // A host holds the feed's lead twice: to relay it, and to release it.
   return tenants.hosts * (kHostBytes + kSegmentsHeldByHost * segment + 2 * lead) +
-         tenants.receivers * (kReceiverBytes + cohort) + tenants.stores * plans * stored_plan +
+         tenants.receivers * receiver_of(phones_each) + for_guests +
+         tenants.stores * plans * stored_plan +
          tenants.towers * (plans_held_by_tower(scenario) * scenario.budget + lead);
 }
 

@@ -13,6 +13,9 @@ namespace layercast::inline control {
 // The share of a core's time that phones may fill. The rest is slack.
 inline constexpr double kUsableShare = 0.8;
 
+// Of a crowd that fits, what still does when a neighbour on the same physical core slows it down.
+inline constexpr double kSureShare = 0.6;
+
 struct Shortage {
   std::string limit;  // What runs out first.
   // What to change when no smaller crowd would help.
@@ -32,9 +35,15 @@ struct Tenants {
   std::uint32_t receivers = 0;
   std::uint32_t phones = 0;
   double cores_for_restarts = 0;  // Hosts keep off these.
+  // With stand-ins. They sleep until there are guests, of which they may have so many.
+  std::uint32_t guest_receivers = 0;
+  std::uint32_t guests = 0;
 
   std::uint32_t back_end() const { return stores + towers + collectors; }
 };
+
+// The same, as a run with stand-ins has them on so many cores.
+Tenants with_guest_receivers(Tenants tenants, double cores);
 
 // In cores.
 struct Load {

@@ -132,7 +132,7 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
   // None starts without a phone.
   const double receivers =
       std::min<double>(1.0 * sizing.hosts * sizing.receivers_per_host, scenario.phones());
-  const Tenants all{.stores = kStores,
+  Tenants all{.stores = kStores,
                     .towers = kTowers,
                     .collectors = kCollectors,
                     .hosts = sizing.hosts,
@@ -140,6 +140,11 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
                     .receivers = static_cast<std::uint32_t>(receivers),
                     .phones = scenario.phones(),
                     .cores_for_restarts = for_restarts};
+  if (choice.stand_ins.when == StandIns::kAlways) {
+    all = with_guest_receivers(all, for_hosts.cores);
+    sizing.rooms.assign(sizing.hosts, room_of_a_host(machine.cores, scenario, costs, all));
+    all.guests = sizing.hosts * std::min(sizing.rooms[0].phones, scenario.phones());
+  }
   const Load load = load_on(machine.cores, scenario, costs, all);
   sizing.cpu_split = split_for(machine, scenario, costs, sizing.hosts, load, needed);
   sizing.extra_head_start = extra_head_start_for(scenario, load, needed);
@@ -180,6 +185,15 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
     sizing.limit +=
         fmt::format(", beside {:g} for the nodes that the scenario restarts", for_restarts);
   sizing.limit += hint;
+
+  std::vector<double> rooms;
+  rooms.reserve(sizing.rooms.size());
+  for (const HostRoom& room : sizing.rooms) rooms.push_back(room.phones);
+  if (const Survivors left = survivors_of(rooms, choice.stand_ins);
+      left.phones < sizing.phones_that_fit) {
+    static_cast<Shortage&>(sizing) = left;
+    sizing.phones_that_fit = left.phones;
+  }
   return sizing;
 }
 

@@ -6,6 +6,7 @@
 
 #include "cluster/control/sizing/capacity.h"
 #include "cluster/control/sizing/cpu_split.h"
+#include "cluster/control/sizing/spare_room.h"
 #include "core/scenario/scenario.h"
 
 namespace layercast::inline control {
@@ -14,13 +15,10 @@ inline constexpr std::uint32_t kClusterReceiversPerHost = 40;
 inline constexpr std::uint32_t kMaxReceiversPerHost = 100'000;
 inline constexpr double kMostStoredBytes = 2e9;
 
-// Whether hosts play each other's phones. By default, only those that share no core do.
-enum class StandIns { kAuto, kAlways, kNever };
-
 struct ProcessChoice {
   std::optional<std::uint32_t> hosts;
   std::optional<std::uint32_t> receivers_per_host;
-  StandIns stand_ins = StandIns::kAuto;
+  StandInChoice stand_ins;
 };
 
 // The shortage is that of a crowd that does not fit.
@@ -31,6 +29,7 @@ struct Sizing : Shortage {
   std::uint32_t phones_that_fit = 0;
   CpuSplit cpu_split;
   Duration extra_head_start{};
+  std::vector<HostRoom> rooms;  // As in RunSettings. Empty without stand-ins.
 };
 
 // Keeps what the user chose, and fills in the rest. The first measures the costs here.

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <deque>
 #include <future>
+#include <numeric>
 #include <utility>
 
+#include "cluster/host/speed/drill.h"
 #include "cluster/receiver/lean_heap.h"
 #include "cluster/receiver/player.h"
 
@@ -23,7 +25,18 @@ struct TrialReceiver {
         player(settings, share, ring, table, {.usage = no_usage}) {}
 
   void play(std::uint32_t segment) {
-    for (Pass pass = player.begin(segment); !pass.is_over();) player.play_cohort(pass);
+    constexpr std::uint32_t kCohortsToADrill = 8;
+    std::uint32_t cohorts = 0;
+    for (Pass pass = player.begin(segment); !pass.is_over();) {
+      player.play_cohort(pass);
+      if (++cohorts % kCohortsToADrill == 0 || pass.is_over()) time_the_drill();
+    }
+  }
+
+  void time_the_drill() {
+    const Duration before = thread_cpu_time();
+    drills.push_back(drill.time());
+    drilling += thread_cpu_time() - before;
   }
 
   PhoneShare share;
@@ -31,6 +44,9 @@ struct TrialReceiver {
   AlignedBytes results;
   ResultTable table;
   Player player;
+  Drill drill;
+  std::vector<Duration> drills;
+  Duration drilling{};
 };
 
 Duration time_phone(Phones& phones, std::uint32_t phone) {
@@ -109,8 +125,15 @@ PhoneCost time_segment(const Scenario& scenario, const EncodedSegment& segment,
   }
   receivers[0].play(air.segment);
   for (std::future<void>& other : others) other.get();
-  const Duration cpu = (process_cpu_time() - before) / phones;
-  return {cpu, to_seconds(cpu) / to_seconds(scenario.times().frame_length())};
+  Duration cpu = process_cpu_time() - before;
+  std::vector<Duration> drills;
+  for (const TrialReceiver& receiver : receivers) {
+    cpu -= receiver.drilling;
+    drills.insert(drills.end(), receiver.drills.begin(), receiver.drills.end());
+  }
+  cpu /= phones;
+  return {cpu, to_seconds(cpu) / to_seconds(scenario.times().frame_length()),
+          std::reduce(drills.begin(), drills.end()) / std::ssize(drills)};
 }
 
 Duration time_dearest_phone(const Scenario& scenario, const EncodedSegment& segment,

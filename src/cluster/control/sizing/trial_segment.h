@@ -14,6 +14,7 @@ namespace layercast::inline control {
 struct PhoneCost {
   Duration cpu{};
   double cores = 0;  // The same, as a share of a frame.
+  Duration drill{};  // What a Drill took between them, on average.
 };
 
 struct TrialSize {

@@ -49,6 +49,9 @@ std::uint32_t start_receivers(RunSettings settings, std::uint32_t seats, std::ui
   settings.deal.reset();
   settings.left_out.clear();
   settings.sharing.clear();
+  settings.stand_ins = false;
+  settings.machines.clear();
+  settings.rooms.clear();
   settings.receivers_per_host = count;
   ReceiverPool pool(settings, 0);
   const Instant limit = BootClock::now() + kTimeToStartReceivers;

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "cluster/control/sizing/sizing.h"
+#include "cluster/standins/rules.h"
 #include "core/base/random.h"
 
 namespace layercast {
@@ -25,10 +26,17 @@ class Dealer : public testing::Test {
   PhoneAssignment deal(std::uint32_t phones) {
     const Scenario scenario{
         .packet_bytes = 1400, .budget = 1000, .groups = {{.name = "all", .phones = phones}}};
-    dealing = deal_phones(scenario, hosts, 40, machines);
+    dealing = deal_phones(scenario, hosts, 40, machines, choice);
     return {phones, hosts, 40, dealing.deal};
   }
 
+  // With no slack.
+  double all_room() const {
+    return std::transform_reduce(dealing.rooms.begin(), dealing.rooms.end(), 0.0, std::plus(),
+                                 [](const HostRoom& room) { return room.phones; });
+  }
+
+  StandInChoice choice;
   std::uint32_t hosts = 0;
   std::vector<ClusterMachine> machines;
   Dealing dealing;
@@ -234,6 +242,123 @@ TEST_F(Dealer, LeavesRoomOnlyWhereTheScenarioRestartsTheBackEnd) {
   scenario.faults = {{.node = "store-1", .at_s = 1}};
   const PhoneAssignment dealt{40'000, hosts, 40, deal_phones(scenario, hosts, 40, machines).deal};
   EXPECT_NEAR(1.0 * dealt.seats(0) / dealt.seats(1), 0.5, 0.03);
+}
+
+TEST_F(Dealer, ByDefaultOnlyHostsThatShareNoCoreStandIn) {
+  choice = {StandIns::kAuto};
+  add_machines(1, 4, 20'000, 3);
+  add_machines(1, 1, 20'000);
+  machines[1].is_guessed = true;
+  deal(100);
+  EXPECT_THAT(dealing.rooms, testing::IsEmpty());
+
+  machines[1].is_guessed = false;
+  leave_out(std::array{0U}, machines);
+  deal(100);
+  EXPECT_THAT(dealing.machines, testing::ElementsAre(0, 1, 1, 3));
+  ASSERT_EQ(dealing.rooms.size(), 4);
+  EXPECT_EQ(dealing.rooms[0].phones, 0);
+  EXPECT_NEAR(dealing.rooms[1].phones, 39'000, 1000);
+  EXPECT_NEAR(dealing.rooms[3].phones, 19'000, 1000);
+
+  choice = {StandIns::kAlways};
+  deal(100);
+  EXPECT_THAT(dealing.machines, testing::IsEmpty());
+  EXPECT_EQ(dealing.rooms.size(), 4);
+
+  choice = {StandIns::kNever};
+  deal(100);
+  EXPECT_THAT(dealing.rooms, testing::IsEmpty());
+}
+
+TEST_F(Dealer, AMachineThatCouldKeepNoTimeOffersNoRoom) {
+  choice = {StandIns::kAuto};
+  add_machines(3, 1, 20'000);
+  machines[1].speed.costs.dearest_phone = 2s;
+  deal(3000);
+  EXPECT_EQ(dealing.rooms[1].phones, 0);
+  EXPECT_LT(dealing.phones_that_fit, 20'000);
+}
+
+TEST_F(Dealer, WithStandInsAMachineThatWasTimedAsSlowIsNoFullerThanOthers) {
+  choice = {StandIns::kAuto};
+  add_machines(48, 5, 30'000);
+  for (std::uint32_t slow = 0; slow < 6; ++slow)
+    machines[8 * slow].speed.costs.phone.cores *= 1.2 + 0.1 * slow;
+  const PhoneAssignment dealt = deal(5'000'000);
+  EXPECT_GE(dealing.phones_that_fit, 5'000'000);
+  for (std::uint32_t host = 0; host < hosts; ++host)
+    EXPECT_NEAR(1.0 * dealt.seats(host) / dealing.rooms[host].phones, 5e6 / all_room(), 0.01);
+}
+
+TEST_F(Dealer, FromTenMachinesOnItFillsFourFifthsOfTheirRoom) {
+  choice = {StandIns::kAuto};
+  add_machines(9, 4, 20'000);
+  while (machines.size() < 120) {
+    add_machines(1, 4, 20'000);
+    deal(20'000'000);
+    const double fitted = dealing.phones_that_fit * dealing.sure_share;
+    EXPECT_GE(fitted, 0.8 * all_room()) << hosts;
+    deal(fitted);
+    EXPECT_GE(dealing.phones_that_fit, fitted) << hosts;
+  }
+}
+
+TEST_F(Dealer, AnAcceptedCrowdOutlivesAnyLossOfTheChosenShare) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    Random random(Stream::kPlanSearch, {seed});
+    machines.clear();
+    hosts = 0;
+    const std::uint32_t count = 2 + random.below(40);
+    while (machines.size() < count)
+      add_machines(1, 1 + random.below(8), 10'000 + random.below(20'000), 1 + random.below(3));
+    const std::uint32_t lost = 1 + random.below(count - 1);
+    choice = {StandIns::kAuto, 1.0 * lost / count};
+    deal(20'000'000);
+    const std::uint32_t phones = 0.98 * dealing.phones_that_fit;
+    const PhoneAssignment dealt = deal(phones);
+    ASSERT_GE(dealing.phones_that_fit, phones) << seed;
+
+    std::ranges::sort(machines, std::greater(), [&](const ClusterMachine& machine) {
+      return dealing.rooms[machine.hosts[0]].phones * machine.hosts.size();
+    });
+    double spare = 0;
+    for (std::uint32_t index = 0; index < count; ++index) {
+      for (const std::uint32_t host : machines[index].hosts) {
+        const double offered = std::floor(StandInRules().fill * dealing.rooms[host].phones);
+        EXPECT_LE(dealt.seats(host), offered) << seed;
+        spare += (index < lost ? 0 : offered) - dealt.seats(host);
+      }
+    }
+    EXPECT_GE(spare, 0) << seed;
+  }
+}
+
+TEST_F(Dealer, OfAFewMachinesOneMayBeLostAndAnotherTimedByLuck) {
+  choice = {StandIns::kAuto};
+  add_machines(2, 1, 20'000);
+  deal(100'000);
+  EXPECT_NEAR(dealing.phones_that_fit / all_room(), 0.475, 0.001);
+  EXPECT_DOUBLE_EQ(dealing.sure_share, kSureShare);
+  EXPECT_THAT(dealing.limit, testing::HasSubstr("1 of its 2 machines lost"));
+
+  choice.survive = 0;
+  deal(100'000);
+  EXPECT_NEAR(dealing.phones_that_fit / all_room(), 0.855, 0.01);
+  EXPECT_NEAR(dealing.sure_share, 0.8, 0.001);
+}
+
+TEST_F(Dealer, OneMachineCannotSurviveItsLossButItsHostsCan) {
+  add_machines(1, 32, 20'000, 100);
+  choice = {StandIns::kAuto, 0.33};
+  deal(100);
+  EXPECT_EQ(dealing.phones_that_fit, 0);
+  EXPECT_THAT(dealing.remedy, testing::HasSubstr("--survive 0"));
+
+  choice.when = StandIns::kAlways;
+  deal(1'000'000);
+  EXPECT_NEAR(dealing.phones_that_fit / all_room(), 0.95 * 0.67, 0.001);
+  EXPECT_EQ(dealing.sure_share, kSureShare);
 }
 
 }  // namespace

@@ -398,6 +398,30 @@ TEST(Sizing, HostsThatOutweighTheBackEndKeepEveryCore) {
   EXPECT_FALSE(is_split(180));
 }
 
+TEST(Sizing, LeavesStandInsRoomForTheHostsThatMayBeLost) {
+  const auto size = [](StandInChoice choice) {
+    return size_for({32, kPlentyOfMemory}, crowd_of(2'000'000), {phone_of(20us)}, {99, 1, choice});
+  };
+  EXPECT_THAT(size({StandIns::kAuto}).rooms, testing::IsEmpty());
+  EXPECT_EQ(size({StandIns::kAlways}).phones_that_fit, size({}).phones_that_fit);
+  const Sizing third = size({StandIns::kAlways, 0.33});
+  ASSERT_EQ(third.rooms.size(), 99);
+  EXPECT_NEAR(third.phones_that_fit, 66 * 0.95 * third.rooms[0].phones, 66);
+  EXPECT_NEAR(99 * 0.8 * third.rooms[0].phones, size({}).phones_that_fit, 99);
+  EXPECT_THAT(third.limit, HasSubstr("33 of its 99 hosts"));
+}
+
+TEST(Sizing, CountsTheMemoryOfGuestReceivers) {
+  const Tenants host{.hosts = 1, .receivers = 1, .phones = 1};
+  Tenants standing_in = with_guest_receivers(host, 7.5);
+  EXPECT_EQ(standing_in.guest_receivers, 8);
+  const auto memory = [](const Tenants& tenants) { return memory_for(crowd_of(1), 0, tenants); };
+  const double without_guests = memory(standing_in);
+  EXPECT_GT(without_guests, memory(host) + 8 * kReceiverBytes);
+  standing_in.guests = 100'000;
+  EXPECT_GT(memory(standing_in), without_guests + 1e6);
+}
+
 TEST(Sizing, StartsEveryHostThatAFaultNames) {
   Scenario scenario = crowd_of(1000);
   scenario.faults = {{.node = "host-12"}, {.node = "tower-2"}};
