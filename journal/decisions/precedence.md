@@ -51,8 +51,7 @@ So is a phone that its home never began.
 Guests have no rules of evidence of their own. They are dropped if their batch is unconfirmed or frozen, lacked slots or claims an excuse.
 That can drop a radio miss, but the home's absence is then replayed, which finds it again.
 
-A home with no batch and no gap counts as reported only if all its phones were guests. To count some would need an "unreported" for each seat
-in the tally, the costs and the export, and the verdict is `incomplete` either way.
+[Counting guests](counting-guests.md) has what becomes of a home that is silent, lost, damaged or written off.
 
 ## Cost
 

@@ -1,0 +1,57 @@
+# What a verdict means once others have played a host's phones
+
+[The precedence](precedence.md) says which of two reports counts. This page is about the reports that are lacking.
+
+## The problem
+
+All rules of evidence spoke of whole hosts: a host's segment was reported, in doubt, written off or damaged. With [stand-ins](stand-ins.md), the phones of one host
+are reported by several, and one batch holds phones of several. Reading the rules against that gave five faults, before any phone had moved:
+
+| History | What the verdict did |
+|---|---|
+| Stand-ins had room for nine tenths of a silent home | Counted none of those decodes, though collectors had acknowledged them |
+| That home was then written off | Counted them all as misses |
+| A stand-in's batch was damaged | Let the home's absence count in place of its guests' misses, with no sign |
+| A host with no phones stood in | Refused its batch if it had joined on air. Otherwise it waited for that host to name its children on the roll, so no host was ever proved gone. |
+| A home came back on an empty disk before any proof | Left the two segments before the move unreported, and so a whole match `incomplete` |
+
+## Decisions
+
+**A seat can be unreported by itself.** We had avoided that, since the verdict is `incomplete` either way. It is not after a write-off, and `export` lacked the rows.
+Only a home that is partly covered pays for it.
+
+**Damage unreports each home that a guest could change.** Nobody knows whose guests a lost batch had. But no guest goes before a home's own timely or late try,
+so a host whose batch has only those keeps it. If the home's own batch is damaged, no guest counts, since that batch may have had a late try.
+
+**A host with no phones owes nothing.** Its silence leaves its guests' homes as they would be without it, and its slow start keeps no phone waiting. The operator gives its last batch
+3 s. To make it owe its segments like any host was the other option. A newcomer that died would then hold up the verdict, and keep the run from ever being collected.
+
+**A silence that stand-ins filled needs no proof to end.** Once the host is off a tower's last roll, or is back on an empty disk, what nobody played is a miss in doubt.
+That cannot flatter a share. It needs the guests as evidence, since the back end may otherwise be what was cut off.
+
+**The rule of resumption stays.** A host that takes three segments to resume breaks the run even if others covered for it. The promise is about the process, and the next time there may be no room.
+
+**A late guest is a miss, also in place of an absence.** To drop it would make absence depend on how the decode went. So stand-ins begin no cohort that the deadline cannot fit.
+
+## The segments before the move stay in doubt
+
+A machine that vanishes takes its last one or two segments with it. So a third of the hosts cost up to 1.1% of a run of 60 segments, which is then `incomplete`. From about
+100 segments on, it bears them.
+
+We looked for evidence that would excuse them, and found none.
+
+| Evidence | Why it will not do |
+|---|---|
+| Stand-ins took its phones in the next segment | They do that for a slow host too. |
+| Its last batch was on time | An overload can begin just then, and may be why the machine died. |
+| The proof came as early as it could | Links outlast a machine by 3 s, but not a kill. So a host that starved for 3 s and was then killed leaves the same rolls. That is [Z402](../bugs/Z402-kill-hides-a-hang.md) again. |
+| An early draft that says that all its phones were done | It helps only a host that is nearly idle. At 85% load the phones are done 0.15 s before the turn ends. |
+
+A host that says goodbye leaves no doubt, and nor does one that returns with its disk.
+
+## The checker
+
+The judge ranks each phone's stored reports itself, in `judge/precedence.py`, and holds the export's layer and host against that. A guest has the excuses of its stand-in,
+and none of its home's. So a paused stand-in can have no timely guest, and a dead home excuses no late one.
+
+Whether there was room is for a schedule to know. So phones that are out too long, or move without need, are figures that a schedule forbids or demands.
