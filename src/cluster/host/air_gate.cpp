@@ -124,6 +124,14 @@ Duration AirGate::release(std::uint32_t segment, Duration time) {
   return Duration::max();
 }
 
+std::uint32_t AirGate::end_of_released() const {
+  std::uint32_t end = unsealed_;
+  for (const auto& [segment, block] : blocks_) {
+    if (block.is_released) end = segment + 1;
+  }
+  return end;
+}
+
 Duration AirGate::time_lost(std::uint32_t segment) const {
   if (!is_released(segment)) return {};
   const Block& block = blocks_.at(segment);

@@ -57,6 +57,8 @@ class AirGate {
   }
   // Once it is.
   const RangeSet& missing_slots(std::uint32_t segment) const { return blocks_.at(segment).missing; }
+  // No block from this one on is released.
+  std::uint32_t end_of_released() const;
 
   bool had_every_slot_in_time(std::uint32_t segment) const {
     return is_released(segment) && missing_slots(segment).empty() &&

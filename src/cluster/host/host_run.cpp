@@ -78,6 +78,22 @@ void HostRun::bundle_arrived(Bundle bundle) {
   if (gate_.hold(std::move(bundle), at_most) && clock_) release();
 }
 
+void HostRun::seat(std::uint32_t own_places, const GuestSeats& guests) {
+  if (is_over()) return;
+  pool_->seat(own_places, guests, gate_.end_of_released());
+  // Segments that were finished may be decoded again, and sealing must know until when.
+  finished_ = 0;
+  all_in_since_.reset();
+}
+
+bool HostRun::can_play() const {
+  if (is_over()) return true;
+  // Whoever has stood in must keep the blocks that this process came too late for.
+  const bool has_caught_up =
+      first_ == 0 || clock_->at_least(BootClock::now()) >= scenario_.times().opening(first_ - 1);
+  return has_caught_up && !in_doubt_since_ && pool_->has_started() && !pool_->is_refused();
+}
+
 void HostRun::tick() {
   if (is_over()) return wind_up();
   // Only what was due or finished before the look is sealed, so no pause can slip in unseen.
@@ -260,6 +276,7 @@ std::uint32_t HostRun::first_after_start(Instant now) const {
 void HostRun::begin(Instant now) {
   const std::uint32_t predecessors_end = std::min(handlers_.predecessors_end(), scenario_.segments);
   unsealed_ = std::max(first_after_start(now), predecessors_end);
+  pool_->begin_with(unsealed_);
   gate_.begin_with(unsealed_, clock_->at_most(now));
   if (unsealed_ > 0) timeliness_.expect_predecessor(watch_.log().started());
   handlers_.began(unsealed_);
@@ -378,11 +395,13 @@ void HostRun::seal(std::uint32_t segment, Instant now) {
   Batch batch{.segment = segment};
   timeliness_.note_last_decode(segment, pool_->add_to(batch, turn, now));
   const double lost = 1.0 * gate_.time_lost(segment) / scenario_.times().frame_length();
+  pool_->begin_with(segment + 1);
   const OverdueSlots overdue = gate_.add_to(batch);
   const Duration cpu_time = process_cpu_time();
   batch.cpu_time += cpu_time - std::exchange(cpu_reported_, cpu_time);
   batch.slowest_resume = std::max(batch.slowest_resume, std::exchange(segments_to_resume_, 0));
   note_absences(batch, turn);
+  if (!is_sure_of_guests(batch, turn)) batch.guests.clear();
   if (lost > 0) blame_the_feed(batch, lost);
   seals_.note(segment, now, timeliness_.time_to_spare(segment, origin));
   timeliness_.add_to(batch, handlers_.readings(), now);
@@ -412,6 +431,12 @@ Absence HostRun::own_absence_in(const Turn& turn) const {
   // A start that a failed feed held up excuses nothing.
   const bool starting = !down_until_ || *down_until_ >= turn_of(scenario_, turn.segment).from;
   return starting && log.waited_until() < log.started() ? Absence::kDown : Absence::kPresent;
+}
+
+// Guests have no rules of evidence. Where any would apply, their home's outcome stands.
+bool HostRun::is_sure_of_guests(const Batch& batch, const Turn& turn) const {
+  return turn.segment >= std::max(gap_end_, in_turn_at_leap_) && batch.missing_slots.empty() &&
+         own_absence_in(turn) == Absence::kPresent;
 }
 
 void HostRun::note_absences(Batch& batch, const Turn& turn) {

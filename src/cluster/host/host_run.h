@@ -72,6 +72,13 @@ class HostRun {
   // As FeedHandlers::bundle_arrived.
   void bundle_arrived(Bundle bundle);
 
+  // In a run with stand-ins that has begun: as GuestDesk::Handlers::seat. It counts for segments
+  // that are open already.
+  void seat(std::uint32_t own_places, const GuestSeats& guests);
+  // It plays every block that opens from now on, if the feed brings it.
+  bool can_play() const;
+  std::uint32_t most_guests() const { return is_over() ? 0 : pool_->most_guests(); }
+
   // Tells `froze` of what was sealed then, unless its decodes had that much to spare.
   void take_back(const LeapRecord::Behind& behind);
 
@@ -82,6 +89,7 @@ class HostRun {
   // It will seal no more, and no batch awaits a reading of the clock.
   bool has_ended() const { return unsealed_ >= end_ && !timeliness_.latest_unconfirmed(); }
 
+  const RunSettings& settings() const { return settings_; }
   const Timeliness& timeliness() const { return timeliness_; }
   bool has_begun() const { return clock_.has_value(); }
   std::uint32_t first_unsealed() const { return unsealed_; }
@@ -113,6 +121,7 @@ class HostRun {
   void seal_due_segments(std::uint32_t finished, Instant now);
   void seal(std::uint32_t segment, Instant now);
   Absence own_absence_in(const Turn& turn) const;
+  bool is_sure_of_guests(const Batch& batch, const Turn& turn) const;
   void note_absences(Batch& batch, const Turn& turn);
   void tick_after(Duration delay);
 

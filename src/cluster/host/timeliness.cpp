@@ -45,7 +45,11 @@ Duration Timeliness::time_to_spare(std::uint32_t segment, Instant origin) const 
 
 void Timeliness::flag(Batch& batch, Readings readings) const {
   const auto has_layer = [](Outcome outcome) { return outcome.layer > 0; };
-  if (!is_confirmed(batch.segment, readings) && std::ranges::any_of(batch.outcomes, has_layer)) {
+  const auto has_layers = [&](const auto& some) {
+    return std::ranges::any_of(some.outcomes, has_layer);
+  };
+  if (!is_confirmed(batch.segment, readings) &&
+      (has_layers(batch) || std::ranges::any_of(batch.guests, has_layers))) {
     batch.unconfirmed = {boot_number(), unsealed_.at(batch.segment).done_by,
                          timely_for(batch.segment, readings)};
   }

@@ -34,7 +34,7 @@ class Timeliness {
   // From the unsealed segment's last decode to its deadline, by a clock with this origin.
   Duration time_to_spare(std::uint32_t segment, Instant origin) const;
 
-  // Flags the batch if it has a layer that the readings do not confirm for both towers.
+  // Flags the batch if it or a guest has a layer that the readings do not confirm for both towers.
   void flag(Batch& batch, Readings readings) const;
   // The same at its seal. Further readings are then awaited for it.
   void add_to(Batch& batch, Readings readings, Instant now);

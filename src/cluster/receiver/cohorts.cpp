@@ -33,11 +33,11 @@ std::uint32_t stride_among(std::uint32_t places) {
                           [&](std::uint32_t stride) { return sum_of_quotients(stride, places); });
 }
 
-Pass::Pass(const PhoneShare& share, std::uint32_t segment)
+Pass::Pass(std::uint32_t places, std::uint32_t key, std::uint32_t segment)
     : segment_(segment),
-      places_(share.phones()),
+      places_(places),
       stride_(stride_among(places_)),
-      place_(Random(Stream::kPlayingOrder, {share.phone_at(0), segment}).below(places_)) {}
+      place_(Random(Stream::kPlayingOrder, {key, segment}).below(places_)) {}
 
 std::uint32_t Pass::next_place() {
   if (is_repeating()) {

@@ -20,9 +20,13 @@ std::uint32_t stride_among(std::uint32_t places);
 // Places that are put back come again after all the others.
 class Pass {
  public:
-  Pass(const PhoneShare& share, std::uint32_t segment);
+  // Where it starts depends on the `key`.
+  Pass(std::uint32_t places, std::uint32_t key, std::uint32_t segment);
+  Pass(const PhoneShare& share, std::uint32_t segment)
+      : Pass(share.phones(), share.phone_at(0), segment) {}
 
   std::uint32_t segment() const { return segment_; }
+  std::uint32_t places() const { return places_; }
   bool is_over() const { return left_ == 0 && put_back_.empty(); }
   // The next place is one that was put back.
   bool is_repeating() const { return left_ == 0; }

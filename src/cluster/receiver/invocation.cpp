@@ -22,17 +22,18 @@ std::vector<std::string> Invocation::arguments() const {
   return {std::to_string(host),   kStarter,
           std::to_string(ring),   std::to_string(tables),
           std::to_string(roster), std::to_string(lanes),
-          std::to_string(waves)};
+          std::to_string(waves),  std::to_string(guest_tables)};
 }
 
 Invocation Invocation::parse(const std::vector<std::string>& arguments) {
   Invocation invocation;
-  if (arguments.size() != 7 || !read_number(arguments[0], invocation.host) ||
+  if (arguments.size() != 8 || !read_number(arguments[0], invocation.host) ||
       arguments[1] != kStarter || !read_number(arguments[2], invocation.ring) ||
       !read_number(arguments[3], invocation.tables) ||
       !read_number(arguments[4], invocation.roster) ||
       !read_number(arguments[5], invocation.lanes) ||
-      !read_number(arguments[6], invocation.waves) || invocation.waves == 0) {
+      !read_number(arguments[6], invocation.waves) || invocation.waves == 0 ||
+      !read_number(arguments[7], invocation.guest_tables)) {
     throw BadInput("only a host starts this program; see `layercast run --help`");
   }
   return invocation;

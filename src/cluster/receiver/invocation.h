@@ -18,6 +18,8 @@ struct Invocation {
   int roster = -1;
   int lanes = -1;
   std::uint32_t waves = 1;  // From waves_for().
+  // The descriptor of the guest receivers' tables, if there are any.
+  int guest_tables = -1;
 
   std::vector<std::string> arguments() const;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "core/scenario/run_settings.h"
@@ -11,6 +12,10 @@ struct PhoneShare {
   PhoneAssignment assignment;
   std::uint32_t host = 0;
   std::uint32_t receiver = 0;
+
+  // Guest receivers are numbered after the host's own. What follows these two is not for them.
+  bool plays_guests() const { return receiver >= assignment.receivers_per_host; }
+  std::uint32_t number_among_guests() const { return receiver - assignment.receivers_per_host; }
 
   // Among the receivers of all hosts.
   std::uint32_t number_in_run() const { return host * assignment.receivers_per_host + receiver; }
@@ -26,5 +31,10 @@ struct PhoneShare {
     return assignment.phone_at(host, seat_at(place));
   }
 };
+
+// None of a host's own receivers starts without a phone.
+inline std::uint32_t receivers_of(const PhoneAssignment& assignment, std::uint32_t host) {
+  return std::min(assignment.receivers_per_host, assignment.seats(host));
+}
 
 }  // namespace layercast::inline receiver

@@ -12,7 +12,7 @@ Player::Player(const RunSettings& settings, const PhoneShare& share, RingReader&
                ResultTable& table, Clocks clocks)
     : run_(settings.id),
       scenario_(settings.scenario),
-      share_(share),
+      cast_(share, ring.seating()),
       ring_(ring),
       table_(table),
       clocks_(std::move(clocks)) {
@@ -23,7 +23,7 @@ Player::Player(const RunSettings& settings, const PhoneShare& share, RingReader&
 void Player::free_scratch() {
   phones_.reset();  // Or both would be there at once.
   phones_ = std::make_unique<Phones>(scenario_, chosen_kernel(),
-                                     share_.phones() == 1 ? Scratch::kLean : Scratch::kAmple);
+                                     cast_.is_a_lone_phone() ? Scratch::kLean : Scratch::kAmple);
   tuned_to_.reset();
 }
 
@@ -40,8 +40,11 @@ void Player::gather(Pass& pass) {
     const bool repeats = pass.is_repeating();
     const std::uint32_t place = pass.next_place();
     if (!repeats && table_.result(pass.segment(), place)) continue;
+    const std::optional<std::uint32_t> phone = cast_.phone_at(pass.segment(), place);
+    if (!phone) continue;
+    if (!repeats && ring_.seating().exists()) table_.set_begun(pass.segment(), place);
     places_.push_back(place);
-    numbers_.push_back(share_.phone_at(place));
+    numbers_.push_back(*phone);
   }
 }
 

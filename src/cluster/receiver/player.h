@@ -7,6 +7,8 @@
 // A phone that overran the margin only because the receiver was kept from its core is played again
 // from scratch, in a later cohort and under the same two limits. It keeps the better result. No
 // other phone that has a result is played again, by this process or by its successor.
+//
+// In a run with stand-ins, the table shows that a phone was begun before it has a result.
 #pragma once
 
 #include <cstdint>
@@ -15,8 +17,7 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/receiver/cohorts.h"
-#include "cluster/receiver/phone_share.h"
+#include "cluster/receiver/cast.h"
 #include "cluster/receiver/result_table.h"
 #include "cluster/receiver/ring.h"
 #include "core/phone/phone.h"
@@ -36,7 +37,8 @@ class Player {
   Player(const RunSettings& settings, const PhoneShare& share, RingReader& ring, ResultTable& table,
          Clocks clocks = {});
 
-  Pass begin(std::uint32_t segment) const { return {share_, segment}; }
+  const Cast& cast() const { return cast_; }
+  Pass begin(std::uint32_t segment) const { return cast_.begin(segment); }
 
   // The next of a pass whose block is published.
   void play_cohort(Pass& pass);
@@ -52,7 +54,7 @@ class Player {
 
   const RunId run_;
   const Scenario& scenario_;
-  const PhoneShare share_;
+  const Cast cast_;
   RingReader& ring_;
   ResultTable& table_;
   Clocks clocks_;

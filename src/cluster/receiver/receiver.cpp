@@ -11,7 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kWaitForSchedule = 10s;
 // No bell tells that a segment is sealed.
 constexpr Duration kWaitForSeal = 5ms;
 

@@ -37,6 +37,11 @@ constexpr Field kLatency{16, 16};
 constexpr Field kLayer{32, 6};
 constexpr Field kCause{38, 5};
 constexpr Field kRetried{43, 1};
+// No result has this value.
+constexpr std::uint64_t kBegun = (std::uint64_t{1} << kValueBits) - 1;
+
+// The word of `reached` has the edition above it.
+constexpr int kReachedBits = 32;
 
 Duration unit_for(Duration longest) { return longest / kTimeUnits + Duration(1); }
 
@@ -51,7 +56,11 @@ std::size_t columns_for(const RunSettings& settings) {
 }  // namespace
 
 std::size_t ResultTable::bytes_for(const RunSettings& settings) {
-  const std::size_t words = kStatusWords + rows_for(settings.scenario) * columns_for(settings);
+  return bytes_for(settings.scenario, columns_for(settings));
+}
+
+std::size_t ResultTable::bytes_for(const Scenario& scenario, std::size_t columns) {
+  const std::size_t words = kStatusWords + rows_for(scenario) * columns;
   return round_up_to_pages(words * sizeof(std::uint64_t));
 }
 
@@ -60,16 +69,19 @@ std::uint32_t ResultTable::rows_for(const Scenario& scenario) {
 }
 
 ResultTable::ResultTable(ByteSpan memory, const RunSettings& settings)
+    : ResultTable(memory, settings.scenario, columns_for(settings)) {}
+
+ResultTable::ResultTable(ByteSpan memory, const Scenario& scenario, std::size_t columns)
     : words_(reinterpret_cast<std::atomic<std::uint64_t>*>(memory.data()),
              memory.size() / sizeof(std::uint64_t)),
-      rows_(rows_for(settings.scenario)),
-      columns_(columns_for(settings)),
-      layers_(settings.scenario.video.most_layers()),
-      earliest_decode_(settings.scenario.times().opening(0) - settings.scenario.start_of(1)),
-      latest_decode_(last_decode_time(settings.scenario, 0) - settings.scenario.start_of(1)),
+      rows_(rows_for(scenario)),
+      columns_(columns),
+      layers_(scenario.video.most_layers()),
+      earliest_decode_(scenario.times().opening(0) - scenario.start_of(1)),
+      latest_decode_(last_decode_time(scenario, 0) - scenario.start_of(1)),
       decode_unit_(unit_for(latest_decode_ - earliest_decode_)),
-      latency_unit_(unit_for(settings.scenario.times().margin())) {
-  for (const Ladder& ladder : settings.scenario.video.ladders()) is_a_top_.set(ladder.layers());
+      latency_unit_(unit_for(scenario.times().margin())) {
+  for (const Ladder& ladder : scenario.video.ladders()) is_a_top_.set(ladder.layers());
 }
 
 // Each word stands alone and publishes no other memory, so relaxed order serves throughout.
@@ -92,17 +104,19 @@ void ResultTable::set_due_at(Duration time) {
   words_[kDueAt].store(std::bit_cast<std::uint64_t>(time), std::memory_order_relaxed);
 }
 
-std::uint32_t ResultTable::reached() const {
-  return words_[kReached].load(std::memory_order_relaxed);
+std::uint32_t ResultTable::reached(std::uint32_t edition) const {
+  const std::uint64_t word = words_[kReached].load(std::memory_order_relaxed);
+  return word >> kReachedBits == edition ? static_cast<std::uint32_t>(word) : 0;
 }
 
-void ResultTable::set_reached(std::uint32_t segment) {
-  words_[kReached].store(segment, std::memory_order_relaxed);
+void ResultTable::set_reached(std::uint32_t segment, std::uint32_t edition) {
+  words_[kReached].store(std::uint64_t{edition} << kReachedBits | segment,
+                         std::memory_order_relaxed);
 }
 
 std::optional<PhoneResult> ResultTable::result(std::uint32_t segment, std::uint32_t place) const {
-  const std::uint64_t entry = words_[word_of(segment, place)].load(std::memory_order_relaxed);
-  if (entry >> kValueBits != segment + 1) return std::nullopt;
+  const std::uint64_t entry = value_at(segment, place).value_or(kBegun);
+  if (entry == kBegun) return std::nullopt;
   const Outcome outcome{static_cast<std::uint8_t>(kLayer.get(entry)),
                         static_cast<Cause>(kCause.get(entry))};
   if (outcome.layer > layers_ || outcome.cause > Cause::kFeed ||
@@ -122,6 +136,25 @@ void ResultTable::set_result(std::uint32_t segment, std::uint32_t place,
       kDecodeTime.put(in_units(result.decode_time - earliest_decode_, decode_unit_)) |
       kLatency.put(in_units(result.latency, latency_unit_)) |
       kRetried.put(result.was_retried ? 1 : 0);
+  set_value(segment, place, value);
+}
+
+bool ResultTable::was_begun(std::uint32_t segment, std::uint32_t place) const {
+  return value_at(segment, place).has_value();
+}
+
+void ResultTable::set_begun(std::uint32_t segment, std::uint32_t place) {
+  set_value(segment, place, kBegun);
+}
+
+std::optional<std::uint64_t> ResultTable::value_at(std::uint32_t segment,
+                                                   std::uint32_t place) const {
+  const std::uint64_t entry = words_[word_of(segment, place)].load(std::memory_order_relaxed);
+  if (entry >> kValueBits != segment + 1) return std::nullopt;
+  return entry & ((std::uint64_t{1} << kValueBits) - 1);
+}
+
+void ResultTable::set_value(std::uint32_t segment, std::uint32_t place, std::uint64_t value) {
   words_[word_of(segment, place)].store(std::uint64_t{segment + 1} << kValueBits | value,
                                         std::memory_order_relaxed);
 }

@@ -32,21 +32,24 @@ struct PhoneResult {
 
 class ResultTable {
  public:
-  // The same for every receiver of a run, in whole pages.
+  // In whole pages. It is the same for all hosts' own receivers, whose settings tell the columns.
   static std::size_t bytes_for(const RunSettings& settings);
+  static std::size_t bytes_for(const Scenario& scenario, std::size_t columns);
   // A receiver may write of this many segments, from the first that is unsealed.
   static std::uint32_t rows_for(const Scenario& scenario);
 
   // `memory` starts out zeroed.
   ResultTable(ByteSpan memory, const RunSettings& settings);
+  ResultTable(ByteSpan memory, const Scenario& scenario, std::size_t columns);
 
   // When the present process was ready to decode. The host clears it before starting one.
   std::optional<Instant> ready_at() const;
   void set_ready_at(std::optional<Instant> instant);
 
-  // The receiver has finished with, or abandoned, every segment before this one.
-  std::uint32_t reached() const;
-  void set_reached(std::uint32_t segment);
+  // The receiver has finished with, or abandoned, every segment before this one. A guest receiver
+  // says so of one edition of the Seating, and it reads as 0 for any other.
+  std::uint32_t reached(std::uint32_t edition = 0) const;
+  void set_reached(std::uint32_t segment, std::uint32_t edition = 0);
 
   // The receiver means to be running from this run time on, until it sets another.
   Duration due_at() const;
@@ -55,8 +58,13 @@ class ResultTable {
   // `place` counts the receiver's own phones from 0.
   std::optional<PhoneResult> result(std::uint32_t segment, std::uint32_t place) const;
   void set_result(std::uint32_t segment, std::uint32_t place, const PhoneResult& result);
+  // It has a result, or has been marked. Only a place with no result may be.
+  bool was_begun(std::uint32_t segment, std::uint32_t place) const;
+  void set_begun(std::uint32_t segment, std::uint32_t place);
 
  private:
+  std::optional<std::uint64_t> value_at(std::uint32_t segment, std::uint32_t place) const;
+  void set_value(std::uint32_t segment, std::uint32_t place, std::uint64_t value);
   std::size_t word_of(std::uint32_t segment, std::uint32_t place) const;
 
   std::span<std::atomic<std::uint64_t>> words_;

@@ -16,7 +16,7 @@ namespace layercast::inline receiver {
 struct RingNotices {
   std::uint32_t format;
   RingShape shape;
-  // A futex. It counts the times that there was news: of run time, or of a complete segment.
+  // A futex. It counts the times that there was news: of run time, a complete segment or guests.
   std::atomic<std::uint32_t> bell;
   // Once true, the two below are valid.
   std::atomic<bool> announced;
@@ -27,7 +27,7 @@ struct RingNotices {
 namespace {
 
 // It covers the result tables too.
-constexpr std::uint32_t kFormat = 5;
+constexpr std::uint32_t kFormat = 6;
 
 // When run time leaps by more than this, sleeping readers are woken to set their alarms anew.
 constexpr Duration kOversleep = std::chrono::milliseconds(5);
@@ -69,14 +69,27 @@ const RingNotices& notices_in(ByteView memory) {
   return *notices;
 }
 
+// A reader's mapping would not let it write there either.
+Seating seating_in(ByteView memory, const RingShape& shape) {
+  return {ByteSpan(const_cast<std::uint8_t*>(memory.data()) + shape.seating_offset(),
+                   shape.seating.bytes()),
+          shape.seating};
+}
+
 }  // namespace
 
-RingShape RingShape::of(const Scenario& scenario, std::string_view settings) {
+RingShape RingShape::of(const Scenario& scenario, std::string_view settings,
+                        const SeatingShape& seating) {
   const std::uint32_t live = first_block_after(scenario, scenario.deadline_of(0) - Duration(1));
   return {.frames = std::min(live + 1, scenario.segments),
           .slots = scenario.budget,
           .packet_bytes = scenario.packet_bytes,
-          .settings_bytes = static_cast<std::uint32_t>(settings.size())};
+          .settings_bytes = static_cast<std::uint32_t>(settings.size()),
+          .seating = seating};
+}
+
+std::size_t RingShape::seating_offset() const {
+  return round_up(sizeof(RingNotices) + settings_bytes, kCacheLine);
 }
 
 std::size_t RingShape::packets_offset() const { return kCacheLine + round_up(slots, kCacheLine); }
@@ -86,7 +99,7 @@ std::size_t RingShape::frame_bytes() const {
 }
 
 std::size_t RingShape::frame_offset(std::uint32_t segment) const {
-  return round_up(sizeof(RingNotices) + settings_bytes, kCacheLine) +
+  return round_up(seating_offset() + seating.bytes(), kCacheLine) +
          segment % frames * frame_bytes();
 }
 
@@ -153,6 +166,8 @@ bool RingWriter::write(std::uint32_t segment, std::uint32_t slot, ByteView packe
   return true;
 }
 
+Seating RingWriter::seating() const { return seating_in(memory_, shape_); }
+
 void RingWriter::ring_bell() {
   // Release: whoever sees the new count sees the news.
   notices_.bell.fetch_add(1, std::memory_order_release);
@@ -163,6 +178,7 @@ RingReader::RingReader(ByteView memory)
     : memory_(memory),
       notices_(notices_in(memory)),
       shape_(notices_.shape),
+      seating_(seating_in(memory, shape_)),
       states_(shape_.slots) {}
 
 std::string_view RingReader::settings() const {
@@ -187,6 +203,12 @@ std::uint32_t RingReader::arrived(std::uint32_t segment) const {
   const FrameProgress progress =
       Frame(memory_, shape_, segment).progress.load(std::memory_order_acquire);
   return progress.segment == segment ? progress.arrived : 0;
+}
+
+bool RingReader::is_whole(std::uint32_t segment) const {
+  return std::ranges::none_of(Frame(memory_, shape_, segment).states, [](const auto& state) {
+    return state.load(std::memory_order_relaxed) == SlotState::kMissing;
+  });
 }
 
 SegmentAir RingReader::air(RunId run, std::uint32_t segment) {

@@ -1,7 +1,7 @@
 // The memory through which a host hands the air to its receivers. There is one writer, which never
 // waits, and any number of readers, which never write.
 //
-//   | notices | settings | frame 0 | frame 1 | ...          segment s lies in frame s % frames
+//   | notices | settings | seating | frame 0 | frame 1 | ...     segment s lies in frame s % frames
 //
 //   a frame:  | progress, clock | a state for each slot | a packet for each slot |
 //
@@ -19,6 +19,7 @@
 #include <string_view>
 #include <vector>
 
+#include "cluster/receiver/seating.h"
 #include "core/base/bytes.h"
 #include "core/coding/air.h"
 #include "core/scenario/scenario.h"
@@ -31,11 +32,14 @@ struct RingShape {
   std::uint32_t slots = 0;
   std::uint32_t packet_bytes = 0;
   std::uint32_t settings_bytes = 0;
+  SeatingShape seating{};
 
   // A frame for every segment that can be between its begin and its deadline, and one to spare.
-  static RingShape of(const Scenario& scenario, std::string_view settings);
+  static RingShape of(const Scenario& scenario, std::string_view settings,
+                      const SeatingShape& seating = {});
 
   std::size_t bytes() const;
+  std::size_t seating_offset() const;
   std::size_t frame_bytes() const;
   std::size_t frame_offset(std::uint32_t segment) const;
   std::size_t packets_offset() const;  // Within a frame.
@@ -71,10 +75,13 @@ class RingWriter {
   // The slots that are not there never will be. They count as arrived, and stay missing.
   void close(std::uint32_t segment);
 
+  // Ring the bell after a change.
+  Seating seating() const;
+  void ring_bell();
+
  private:
   // False if a later segment has the frame.
   bool take_frame(std::uint32_t segment);
-  void ring_bell();
 
   ByteSpan memory_;
   RingShape shape_;
@@ -88,11 +95,14 @@ class RingReader {
 
   std::string_view settings() const;
   std::optional<Schedule> schedule() const;
+  const Seating& seating() const { return seating_; }
   // By the block's clock, or by the schedule if the ring lacks that. Only once there is a schedule.
   Duration time_of(std::uint32_t segment, Instant now) const;
 
   // How many of the segment's slots the ring holds.
   std::uint32_t arrived(std::uint32_t segment) const;
+  // Of a published block: no slot is missing.
+  bool is_whole(std::uint32_t segment) const;
 
   // The segment as it stands, with at least the slots that arrived() last counted. Later slots do
   // not change it. It is valid until the next call.
@@ -110,6 +120,7 @@ class RingReader {
   ByteView memory_;
   const RingNotices& notices_;
   RingShape shape_;
+  Seating seating_;
   std::vector<SlotState> states_;
 };
 

@@ -19,6 +19,8 @@
 namespace layercast::inline receiver {
 
 inline constexpr Duration kSealDelay = std::chrono::milliseconds(250);
+// The ring's bell ends that sleep.
+inline constexpr Duration kWaitForSchedule = std::chrono::seconds(10);
 
 struct Interval {
   Duration from{};

@@ -12,6 +12,7 @@
 #include "cluster/feed/timing.h"
 #include "cluster/host/processes.h"
 #include "cluster/host/sealing.h"
+#include "cluster/host/simulated_guests.h"
 #include "cluster/receiver/timetable.h"
 #include "support/small_run.h"
 #include "support/test_clock.h"
@@ -60,7 +61,7 @@ class HostRunTest : public testing::Test {
     // It has spent its life waiting. Time that the watch never saw would count as overload.
     if (!has_guide) watch->log().note(BootClock::now(), started_ago, heard());
     host.emplace(
-        loop, metrics, run.settings, 0, *watch,
+        loop, metrics, run.settings, number, *watch,
         HostRunHandlers{
             .clock = [this] { return read_clock(); },
             .predecessors_end = [this] { return predecessors_end; },
@@ -121,6 +122,7 @@ class HostRunTest : public testing::Test {
 
   std::optional<TestClock> test_clock{std::in_place};
   SmallRun run{30, 3};
+  std::uint32_t number = 0;
   Loop loop;
   Metrics metrics;
   std::optional<Duration> next_reading;
@@ -592,6 +594,70 @@ TEST_F(HostRunTest, AHostThatJoinsAfterTheLastSegmentStillBeginsAnIncarnation) {
   finish();
   EXPECT_EQ(first_segment, 12);
   EXPECT_TRUE(host->is_ready());
+}
+
+class StandInRunTest : public HostRunTest {
+ protected:
+  void start_with_guests(std::uint32_t segments, std::uint32_t segment_ms, Duration time = -100ms) {
+    run.settings.hosts = 2;
+    run.settings.stand_ins = true;
+    start(segments, segment_ms, 600'000);
+    ASSERT_TRUE(loop.run_until([&] { return host->most_guests() > 0; }, kPatience));
+    set_time(time);
+    host->seat(run.settings.assignment().seats(number), guests);
+  }
+
+  GuestSeats guests = seats_in({{1, {3, 12}}});
+};
+
+TEST_F(StandInRunTest, ABatchHasItsGuestsUnlessItLacksSlots) {
+  start_with_guests(2, 100, -kLead / 2);
+  air(0);
+  air(1, {0, 25});
+  finish();
+  EXPECT_EQ(batches.at(0).outcomes, simulated_seats(run, 0));
+  EXPECT_EQ(batches[0].guests, simulated_guests(run, 0, guests));
+  EXPECT_TRUE(batches.at(1).guests.empty());
+}
+
+TEST_F(StandInRunTest, AGuestThatJoinsAFinishedSegmentNeedsAReadingOfItsOwn) {
+  number = 2;
+  const GuestSeats later = std::exchange(guests, {});
+  start_with_guests(2, 500);
+  air(0);
+  air(1);
+  run_until_time(600ms);
+  const Instant ordered = BootClock::now();
+  readings = {{ordered, clock->at_most(ordered)}};
+  host->seat(0, later);
+  finish();
+
+  EXPECT_TRUE(batches.at(0).outcomes.empty());
+  EXPECT_EQ(batches[0].guests, simulated_guests(run, 0, later));
+  EXPECT_GT(batches[0].unconfirmed.value().decoded_by, ordered);
+}
+
+TEST_F(StandInRunTest, APauseInTheTurnDropsGuestsWhateverTheyDecoded) {
+  started_ago = 1h;
+  start_with_guests(1, 500);
+  air(0);
+  host->seat(15, {});
+  run_until_time(400ms);
+  host->seat(15, guests);
+  TestClock::advance(700ms);
+  finish();
+  EXPECT_THAT(batches.at(0).outcomes, Each(absent(Absence::kPaused)));
+  EXPECT_TRUE(batches[0].guests.empty());
+}
+
+TEST_F(StandInRunTest, AHostThatBeginsOnAirClaimsNothingUntilItPlaysEachBlockThatOpens) {
+  start_with_guests(3, 10'000, 11s);
+  ASSERT_EQ(first_segment, 2);
+  EXPECT_FALSE(host->can_play());
+  set_time(20s);
+  EXPECT_TRUE(host->can_play());
+  set_time(1h);
+  finish();
 }
 
 }  // namespace

@@ -16,6 +16,8 @@ TABLES = "/memfd:layercast-tables"
 STATUS_WORDS = 3
 # Above these a result has its segment, counted from 1.
 VALUE_BITS = 44
+# In a run with stand-ins, a phone has this value from its cohort's start until its result.
+BEGUN = 2**VALUE_BITS - 1
 POLL_S = 0.002
 BEYOND_THE_MARGIN_S = 0.002
 
@@ -35,7 +37,8 @@ def stop_at_work(
     phones = len(np.arange(settings.phones)[seats])
 
     def played(segment: int) -> int:
-        return int(np.count_nonzero(results >> np.uint64(VALUE_BITS) == segment + 1))
+        segments, values = np.divmod(results, np.uint64(2**VALUE_BITS))
+        return int(np.count_nonzero((segments == segment + 1) & (values != BEGUN)))
 
     pauses = []
     for segment in range(settings.segments):

@@ -15,32 +15,52 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRetryAfterRefusal = 100ms;
 
-// None starts without a phone.
-std::uint32_t receivers_of(const RunSettings& settings, std::uint32_t host) {
-  return std::min(settings.receivers_per_host, settings.assignment().seats(host));
-}
-
-std::uint32_t waves_among(const RunSettings& settings, std::uint32_t host, std::uint32_t hosts) {
-  return waves_for(settings.scenario, hosts * receivers_of(settings, host), this_machine().cores);
-}
-
 }  // namespace
 
 ReceiverPool::ReceiverPool(const RunSettings& settings, std::uint32_t host, Path memory_counts,
                            std::uint32_t hosts_here)
     : settings_(settings),
       host_(host),
-      starter_(settings, host, {}, waves_among(settings, host, hosts_here)),
+      own_count_(receivers_of(settings.assignment(), host)),
+      starter_(settings, host, {},
+               waves_for(settings.scenario, hosts_here * own_count_, this_machine().cores),
+               SeatingShape::of(settings, host, this_machine().cores / hosts_here)),
       memory_watch_(std::move(memory_counts)) {
   const PhoneAssignment assignment = settings.assignment();
-  const std::uint32_t receivers = receivers_of(settings, host);
-  for (std::uint32_t i = 0; i < receivers; ++i) {
-    receivers_.emplace_back(settings, PhoneShare{assignment, host, i}, starter_.table_of(i));
+  const auto add = [&](std::uint32_t number, std::size_t columns) {
+    receivers_.emplace_back(settings.scenario, PhoneShare{assignment, host, number},
+                            ResultTable(starter_.table_of(number), settings.scenario, columns));
+  };
+  const std::size_t columns = assignment.most_phones_per_process();
+  for (std::uint32_t i = 0; i < own_count_; ++i) add(i, columns);
+  for (std::uint32_t i = 0; i < seating_.shape().guest_receivers; ++i) {
+    add(settings.receivers_per_host + i, seating_.shape().columns());
   }
+  if (seating_.exists()) book_.emplace(assignment, host, seating_);
 }
 
 // Killed together they die together, rather than each while the one before is waited for.
 ReceiverPool::~ReceiverPool() { dismiss(); }
+
+void ReceiverPool::begin_with(std::uint32_t segment) {
+  if (book_) book_->begin_with(segment);
+}
+
+void ReceiverPool::seat(std::uint32_t own_places, const GuestSeats& guests,
+                        std::uint32_t first_unpublished) {
+  ensure(book_.has_value());
+  book_->seat(own_places, guests, first_unpublished);
+  ring().ring_bell();
+}
+
+std::uint32_t ReceiverPool::most_guests() const {
+  const bool all_play = std::ranges::all_of(for_guests(), &ReceiverProcess::is_free);
+  return all_play ? seating_.shape().most_guests : 0;
+}
+
+std::uint32_t ReceiverPool::position_of(std::uint32_t receiver) const {
+  return receiver < own_count_ ? receiver : own_count_ + receiver - settings_.receivers_per_host;
+}
 
 Instant ReceiverPool::start_some() {
   const Instant now = BootClock::now();
@@ -49,15 +69,16 @@ Instant ReceiverPool::start_some() {
   if (now < next_start_) return next_start_;
   Instant next = Instant::max();
   std::vector<std::uint32_t> wanted;
-  for (std::uint32_t i = 0; i < receivers_.size(); ++i) {
-    if (receivers_[i].next_start() > now) {
-      next = std::min(next, receivers_[i].next_start());
+  for (ReceiverProcess& receiver : receivers_) {
+    if (receiver.next_start() > now) {
+      next = std::min(next, receiver.next_start());
       continue;
     }
-    receivers_[i].prepare_start();
-    wanted.push_back(i);
+    receiver.prepare_start();
+    wanted.push_back(receiver.share().receiver);
   }
   if (wanted.empty()) return next;
+  last_started_own_ = wanted.front() < own_count_;
   try {
     starter_.start(wanted);
     ++starts_;
@@ -69,10 +90,10 @@ Instant ReceiverPool::start_some() {
 
 void ReceiverPool::hear_starter(Instant now) {
   for (Starter::News& news : starter_.take_news()) {
-    ReceiverProcess& receiver = receivers_[news.receiver];
+    ReceiverProcess& receiver = receivers_[position_of(news.receiver)];
     if (news.child) {
       receiver.adopt(std::move(news.child));
-      refusal_.clear();
+      (news.receiver < own_count_ ? refusal_ : guests_refusal_).clear();
     } else if (news.ending) {
       receiver.adopt(nullptr);
       receiver.note_ending(*news.ending, blame_for(*news.ending, memory_watch_), now);
@@ -83,8 +104,13 @@ void ReceiverPool::hear_starter(Instant now) {
 }
 
 void ReceiverPool::note_refusal(std::uint32_t receiver, const std::string& reason, Instant now) {
-  const std::string refusal =
-      fmt::format("receiver {} of {}: {}", receiver + 1, receivers_.size(), reason);
+  if (receiver >= own_count_) {
+    if (std::exchange(guests_refusal_, reason) != reason) {
+      spdlog::warn("it cannot stand in for others: {}", reason);
+    }
+    return;
+  }
+  const std::string refusal = fmt::format("receiver {} of {}: {}", receiver + 1, own_count_, reason);
   if (std::exchange(refusal_, refusal) != refusal) spdlog::error("{}", refusal);
   next_start_ = now + kRetryAfterRefusal;
 }
@@ -100,13 +126,13 @@ void ReceiverPool::check_ready(Instant now) {
     receiver.check_ready(now);
     receiver.note_resumption(now);
   }
-  if (starts_ == 1 && most_to_restart_ == 0 && is_ready()) measure_start();
+  if (starts_ == 1 && most_to_restart_ == 0 && own_count_ > 0 && is_ready()) measure_start();
 }
 
 void ReceiverPool::measure_start() {
-  Duration own{};
-  for (const ReceiverProcess& receiver : receivers_) own += receiver.cpu_time();
-  most_to_restart_ = host::most_to_restart(starter_.cost(own / std::ssize(receivers_)),
+  Duration total{};
+  for (const ReceiverProcess& receiver : own()) total += receiver.cpu_time();
+  most_to_restart_ = host::most_to_restart(starter_.cost(total / own_count_),
                                            settings_.scenario, this_machine().cores);
 }
 
@@ -124,32 +150,45 @@ void ReceiverPool::restart_resume_clocks(Instant now) {
 }
 
 bool ReceiverPool::is_ready() const {
-  return !starter_.is_busy() && std::ranges::all_of(receivers_, &ReceiverProcess::is_ready);
+  return !(starter_.is_busy() && last_started_own_) &&
+         std::ranges::all_of(own(), &ReceiverProcess::is_ready);
 }
 
 bool ReceiverPool::has_started() const {
-  return std::ranges::all_of(receivers_, &ReceiverProcess::has_started);
+  return std::ranges::all_of(own(), &ReceiverProcess::has_started);
 }
 
 std::uint32_t ReceiverPool::reached() const {
   std::uint32_t least = settings_.scenario.segments;
-  for (const ReceiverProcess& receiver : receivers_) least = std::min(least, receiver.reached());
-  return least;
+  for (const ReceiverProcess& receiver : own()) least = std::min(least, receiver.reached());
+  if (!book_) return least;
+
+  std::uint32_t with_guests = book_->listed().end;
+  for (const ReceiverProcess& receiver : for_guests()) {
+    with_guests = std::min(with_guests, receiver.reached(seating_.edition()));
+  }
+  with_guests = std::max<std::uint32_t>(with_guests, book_->listed().begin);
+  while (with_guests < book_->listed().end && !book_->has_guests(with_guests)) ++with_guests;
+  return std::min(least, with_guests);
 }
 
 bool ReceiverPool::is_done_with(const Turn& turn) const {
-  return std::ranges::all_of(receivers_, [&](const auto& one) { return one.is_done_with(turn); });
+  const auto is_done_with_guests = [&](const ReceiverProcess& one) {
+    return !book_->has_guests(turn.segment) || one.is_done_with(turn, seating_.edition());
+  };
+  return std::ranges::all_of(own(), [&](const auto& one) { return one.is_done_with(turn); }) &&
+         std::ranges::all_of(for_guests(), is_done_with_guests);
 }
 
 std::uint32_t ReceiverPool::slowest_resume() const {
   std::uint32_t most = 0;
-  for (const ReceiverProcess& one : receivers_) most = std::max(most, one.slowest_resume());
+  for (const ReceiverProcess& one : own()) most = std::max(most, one.slowest_resume());
   return most;
 }
 
 std::string ReceiverPool::obstacle() const {
   if (!refusal_.empty()) return refusal_;
-  for (const ReceiverProcess& receiver : receivers_) {
+  for (const ReceiverProcess& receiver : own()) {
     if (!receiver.failure().empty()) return receiver.failure();
   }
   return {};
@@ -158,19 +197,58 @@ std::string ReceiverPool::obstacle() const {
 Duration ReceiverPool::enter_outcomes(Batch& batch, const Turn& turn) const {
   batch.outcomes.resize(settings_.assignment().seats(host_));
   Duration longest{};
-  for (const ReceiverProcess& receiver : receivers_) {
+  for (const ReceiverProcess& receiver : own()) {
     longest = std::max(longest, receiver.enter_outcomes(batch, turn));
   }
+  if (book_) list_unplayed(batch, turn.segment);
+  return longest;
+}
+
+// Also those that it meant to play: a host may be slow before it knows, or be taken for lost.
+void ReceiverPool::list_unplayed(Batch& batch, std::uint32_t segment) const {
+  const HandoverOrder order(batch.outcomes.size());
+  const std::uint32_t receivers = settings_.receivers_per_host;
+  batch.unplayed_places = {};
+  for (std::uint32_t place = 0; place < batch.outcomes.size(); ++place) {
+    const std::uint32_t seat = order.seat_at(place);
+    if (batch.outcomes[seat].cause == Cause::kMissed &&
+        !receivers_[seat % receivers].table().was_begun(segment, seat / receivers)) {
+      batch.unplayed_places.add(Range::only(place));
+    }
+  }
+}
+
+Duration ReceiverPool::enter_guests(Batch& batch, const Turn& turn) const {
+  using Fate = ReceiverProcess::Fate;
+  std::vector<Fate> fates;
+  for (const ReceiverProcess& receiver : for_guests()) fates.push_back(receiver.fate_in(turn));
+  Duration longest{};
+  const auto try_at = [&](std::uint32_t position) -> std::optional<GuestBook::Try> {
+    const Fate fate = fates[position % fates.size()];
+    const ReceiverProcess& receiver = for_guests()[position % fates.size()];
+    const std::uint32_t place = position / fates.size();
+    if (fate == Fate::kAway) return std::nullopt;
+    if (fate == Fate::kPresent && !receiver.table().was_begun(turn.segment, place)) {
+      return std::nullopt;
+    }
+    const PhoneResult result = receiver.table().result(turn.segment, place).value_or(PhoneResult{});
+    // On a whole block, only a process that is broken can blame the feed.
+    if (fate == Fate::kCrashed || result.outcome.cause > Cause::kMissed) {
+      return GuestBook::Try{{.cause = Cause::kFailed}, /*has_crashed=*/true};
+    }
+    receiver.enter_times(batch, result);
+    if (result.outcome.layer > 0) longest = std::max(longest, result.decode_time);
+    return GuestBook::Try{result.outcome};
+  };
+  batch.guests = book_->report(turn.segment, try_at);
   return longest;
 }
 
 Duration ReceiverPool::add_to(Batch& batch, const Turn& turn, Instant now) {
   memory_watch_.struck_lately();
-  batch.outcomes.resize(settings_.assignment().seats(host_));
-  Duration longest{};
-  for (ReceiverProcess& receiver : receivers_) {
-    longest = std::max(longest, receiver.add_to(batch, turn, now));
-  }
+  Duration longest = enter_outcomes(batch, turn);
+  if (book_) longest = std::max(longest, enter_guests(batch, turn));
+  for (ReceiverProcess& receiver : receivers_) receiver.add_to(batch, turn, now);
   batch.cpu_time +=
       starter_.cpu_time() - std::exchange(starters_cpu_reported_, starter_.cpu_time());
   return longest;
@@ -178,15 +256,17 @@ Duration ReceiverPool::add_to(Batch& batch, const Turn& turn, Instant now) {
 
 void ReceiverPool::doubt_misses_if_paused(Batch& batch, Instant from, Instant to,
                                           bool host_paused) const {
-  for (const ReceiverProcess& receiver : receivers_) {
+  for (const ReceiverProcess& receiver : own()) {
     receiver.doubt_misses_if_paused(batch, from, to, host_paused);
   }
+  const auto was_paused = [&](const ReceiverProcess& one) { return one.was_paused(from, to); };
+  if (host_paused || std::ranges::any_of(for_guests(), was_paused)) drop_late_guests(batch.guests);
 }
 
 bool ReceiverPool::dismiss() {
   starter_.kill();
   for (Starter::News& news : starter_.take_news()) {
-    if (news.child) receivers_[news.receiver].adopt(std::move(news.child));
+    if (news.child) receivers_[position_of(news.receiver)].adopt(std::move(news.child));
   }
   for (const ReceiverProcess& receiver : receivers_) receiver.kill();
   return !starter_.is_busy() && std::ranges::all_of(receivers_, &ReceiverProcess::has_ended);

@@ -25,9 +25,9 @@ constexpr Duration kHoldCheckPeriod = std::chrono::milliseconds(150);
 
 }  // namespace
 
-ReceiverProcess::ReceiverProcess(const RunSettings& settings, const PhoneShare& share,
-                                 ByteSpan table)
-    : scenario_(settings.scenario), share_(share), table_(table, settings) {}
+ReceiverProcess::ReceiverProcess(const Scenario& scenario, const PhoneShare& share,
+                                 const ResultTable& table)
+    : scenario_(scenario), share_(share), table_(table) {}
 
 void ReceiverProcess::prepare_start() {
   started_ = seen_free_at_ = BootClock::now();
@@ -123,8 +123,6 @@ Duration ReceiverProcess::enter_outcomes(Batch& batch, const Turn& turn) const {
   // A process that broke by itself may have written anything first.
   const bool failed = failed_.touch(turn.begins, turn.ends);
   const Absence absence = failed ? Absence::kPresent : absence_in(turn);
-  const Duration head_start =
-      scenario_.start_of(turn.segment + 1) - scenario_.times().opening(turn.segment);
   Duration longest{};
   for (std::uint32_t place = 0, phones = share_.phones(); place < phones; ++place) {
     PhoneResult result = failed ? PhoneResult{{.cause = Cause::kFailed}}
@@ -132,27 +130,38 @@ Duration ReceiverProcess::enter_outcomes(Batch& batch, const Turn& turn) const {
     result.outcome.absent = absence;
     batch.outcomes[share_.seat_at(place)] = result.outcome;
     if (failed) batch.crashed_seats.add(Range::only(share_.seat_at(place)));
-    if (result.was_retried) ++batch.retried;
-    if (result.outcome.layer == 0) continue;
-    batch.busy_for = std::max(batch.busy_for, head_start + result.decode_time);
-    longest = std::max(longest, result.decode_time);
-    batch.decode_times.add(result.decode_time);
-    batch.latencies.add(result.latency);
+    enter_times(batch, result);
+    if (result.outcome.layer > 0) longest = std::max(longest, result.decode_time);
   }
   if (down_or_failed_.touch(turn.begins, turn.ends)) doubt_misses(batch, Doubt::kMemory);
   return longest;
 }
 
-Duration ReceiverProcess::add_to(Batch& batch, const Turn& turn, Instant now) {
-  const Duration longest = enter_outcomes(batch, turn);
+ReceiverProcess::Fate ReceiverProcess::fate_in(const Turn& turn) const {
+  if (failed_.touch(turn.begins, turn.ends)) return Fate::kCrashed;
+  const bool was_away =
+      absence_in(turn) != Absence::kPresent || down_or_failed_.touch(turn.begins, turn.ends);
+  return was_away ? Fate::kAway : Fate::kPresent;
+}
+
+void ReceiverProcess::enter_times(Batch& batch, const PhoneResult& result) const {
+  if (result.was_retried) ++batch.retried;
+  if (result.outcome.layer == 0) return;
+  batch.busy_for = std::max(batch.busy_for, head_start_ + result.decode_time);
+  batch.decode_times.add(result.decode_time);
+  batch.latencies.add(result.latency);
+}
+
+void ReceiverProcess::add_to(Batch& batch, const Turn& turn, Instant now) {
   for (TimeSpans* spans : {&down_, &failed_, &down_or_failed_}) spans->forget_before(turn.ends);
   for (TimeSpans* spans : {&paused_, &held_}) spans->forget_before(turn.opening(scenario_));
 
   batch.receiver_restarts += std::exchange(restarts_, 0);
+  batch.cpu_time += take_cpu_time();
+  // Guests that it cannot play move on, so nothing is promised of when it resumes.
+  if (share_.plays_guests()) return;
   batch.slowest_resume =
       std::max({batch.slowest_resume, std::exchange(slowest_resume_, 0), segments_to_resume(now)});
-  batch.cpu_time += take_cpu_time();
-  return longest;
 }
 
 void ReceiverProcess::doubt_misses_if_paused(Batch& batch, Instant from, Instant to,

@@ -17,8 +17,14 @@ namespace layercast::inline host {
 
 class ReceiverProcess {
  public:
-  // Keeps a reference to the settings.
-  ReceiverProcess(const RunSettings& settings, const PhoneShare& share, ByteSpan table);
+  // What became of it in a turn, as a guest receiver.
+  enum class Fate : std::uint8_t { kPresent, kAway, kCrashed };
+
+  // Keeps a reference to the scenario.
+  ReceiverProcess(const Scenario& scenario, const PhoneShare& share, const ResultTable& table);
+
+  const PhoneShare& share() const { return share_; }
+  const ResultTable& table() const { return table_; }
 
   Instant next_start() const { return child_ ? Instant::max() : next_start_; }
   // Before its process is asked for.
@@ -42,11 +48,15 @@ class ReceiverProcess {
   bool is_ready() const { return ready_; }
   // It has been ready, or something has struck it.
   bool has_started() const { return has_started_; }
-  // It has finished with, or given up, every segment before this one.
-  std::uint32_t reached() const { return ready_ ? table_.reached() : 0; }
+  // It is ready, and is neither stopped nor held.
+  bool is_free() const { return ready_ && !paused_.ongoing() && !held_.ongoing(); }
+  // As its table's.
+  std::uint32_t reached(std::uint32_t edition = 0) const {
+    return ready_ ? table_.reached(edition) : 0;
+  }
   // For a turn that is over: nothing that it may yet decode would count.
-  bool is_done_with(const Turn& turn) const {
-    return turn.segment < reached() || failed_.touch(turn.begins, turn.ends) ||
+  bool is_done_with(const Turn& turn, std::uint32_t edition = 0) const {
+    return turn.segment < reached(edition) || failed_.touch(turn.begins, turn.ends) ||
            absence_in(turn) != Absence::kPresent;
   }
   // Since the last batch.
@@ -56,8 +66,12 @@ class ReceiverProcess {
 
   // Its phones', as they stand. Returns the longest decode time.
   Duration enter_outcomes(Batch& batch, const Turn& turn) const;
-  // The same, with its own figures. It ends the segment, so they come in order.
-  Duration add_to(Batch& batch, const Turn& turn, Instant now);
+  // In place of that, for a guest receiver. Enter the times of each result that is reported.
+  Fate fate_in(const Turn& turn) const;
+  void enter_times(Batch& batch, const PhoneResult& result) const;
+  // Then its own figures. It ends the segment, so they come in order.
+  void add_to(Batch& batch, const Turn& turn, Instant now);
+  bool was_paused(Instant from, Instant to, Duration shortest = {}) const;
   // After add_to(), for a time in which a pause may have cost phones their segment.
   void doubt_misses_if_paused(Batch& batch, Instant from, Instant to, bool host_paused) const;
 
@@ -69,12 +83,12 @@ class ReceiverProcess {
 
  private:
   void doubt_misses(Batch& batch, Doubt doubt) const;
-  bool was_paused(Instant from, Instant to, Duration shortest = {}) const;
   Absence absence_in(const Turn& turn) const;
   std::uint32_t segments_to_resume(Instant at) const;
   Duration take_cpu_time();
 
   const Scenario& scenario_;
+  Duration head_start_ = scenario_.start_of(1) - scenario_.times().opening(0);
   PhoneShare share_;
   ResultTable table_;
   std::unique_ptr<Child> child_;

@@ -23,16 +23,18 @@ std::string settings_for_receivers(RunSettings settings) {
 
 }  // namespace
 
-Starter::Starter(const RunSettings& settings, std::uint32_t host, Path log, std::uint32_t waves)
-    : Starter(settings, host, std::move(log), waves, settings_for_receivers(settings)) {}
+Starter::Starter(const RunSettings& settings, std::uint32_t host, Path log, std::uint32_t waves,
+                 const SeatingShape& seating)
+    : Starter(settings, host, std::move(log), waves, seating, settings_for_receivers(settings)) {}
 
 Starter::Starter(const RunSettings& settings, std::uint32_t host, Path log, std::uint32_t waves,
-                 const std::string& receivers_settings)
+                 const SeatingShape& seating, const std::string& receivers_settings)
     : host_(host),
+      first_guest_receiver_(settings.receivers_per_host),
       waves_(waves),
       program_(find_program(kReceiverProgram)),
       log_(std::move(log)),
-      shape_(RingShape::of(settings.scenario, receivers_settings)),
+      shape_(RingShape::of(settings.scenario, receivers_settings, seating)),
       ring_memory_(make_shared_memory("layercast-ring", shape_.bytes())),
       ring_mapping_(ring_memory_, Mapping::Access::kReadWrite),
       ring_(ring_mapping_.bytes(), shape_, receivers_settings),
@@ -41,10 +43,15 @@ Starter::Starter(const RunSettings& settings, std::uint32_t host, Path log, std:
           make_shared_memory("layercast-tables", table_bytes_ * settings.receivers_per_host)),
       table_mapping_(table_memory_, Mapping::Access::kReadWrite),
       roster_memory_(
-          make_shared_memory("layercast-roster", Roster::bytes_for(settings.receivers_per_host))),
+          make_shared_memory("layercast-roster", Roster::bytes_for(first_guest_receiver_ + seating.guest_receivers))),
       roster_mapping_(roster_memory_, Mapping::Access::kReadWrite),
-      lanes_(make_lanes(settings.receivers_per_host)) {
+      lanes_(make_lanes(settings.receivers_per_host)),
+      guest_table_bytes_(ResultTable::bytes_for(settings.scenario, seating.columns())) {
   forbid_new_writers(ring_memory_);
+  if (seating.guest_receivers == 0) return;
+  guest_table_memory_ =
+      make_shared_memory("layercast-guest-tables", guest_table_bytes_ * seating.guest_receivers);
+  guest_table_mapping_.emplace(guest_table_memory_, Mapping::Access::kReadWrite);
 }
 
 Starter::~Starter() {
@@ -55,6 +62,10 @@ Starter::~Starter() {
 }
 
 ByteSpan Starter::table_of(std::uint32_t receiver) const {
+  if (receiver >= first_guest_receiver_) {
+    return guest_table_mapping_->bytes().subspan(
+        (receiver - first_guest_receiver_) * guest_table_bytes_, guest_table_bytes_);
+  }
   return table_mapping_.bytes().subspan(receiver * table_bytes_, table_bytes_);
 }
 
@@ -66,13 +77,19 @@ void Starter::start(std::span<const std::uint32_t> receivers) {
     roster_.entries[i].pid = 0;
   }
   told_ = 0;
-  const Invocation invocation{
-      host_, ring_memory_.get(), table_memory_.get(), roster_memory_.get(), lanes_.get(), waves_};
-  process_.emplace(
-      Launch{.program = program_,
-             .arguments = invocation.arguments(),
-             .log = log_,
-             .shared = {invocation.ring, invocation.tables, invocation.roster, invocation.lanes}});
+  const Invocation invocation{.host = host_,
+                              .ring = ring_memory_.get(),
+                              .tables = table_memory_.get(),
+                              .roster = roster_memory_.get(),
+                              .lanes = lanes_.get(),
+                              .waves = waves_,
+                              .guest_tables = guest_table_memory_.get()};
+  Launch launch{.program = program_,
+                .arguments = invocation.arguments(),
+                .log = log_,
+                .shared = {invocation.ring, invocation.tables, invocation.roster, invocation.lanes}};
+  if (guest_table_memory_) launch.shared.push_back(invocation.guest_tables);
+  process_.emplace(launch);
 }
 
 std::vector<Starter::News> Starter::take_news() {

@@ -33,11 +33,13 @@ class Starter {
 
   // `log` is as for a Launch, and `waves` is from waves_for(). Throws MachineFailure if the memory
   // or the receivers' program is not to be had.
-  Starter(const RunSettings& settings, std::uint32_t host, Path log = {}, std::uint32_t waves = 1);
+  Starter(const RunSettings& settings, std::uint32_t host, Path log = {}, std::uint32_t waves = 1,
+          const SeatingShape& seating = {});
   // Ends the receivers that nobody has been told of.
   ~Starter();
 
   RingWriter& ring() { return ring_; }
+  // Guest receivers are numbered after the run's `receivers_per_host`.
   ByteSpan table_of(std::uint32_t receiver) const;
 
   // Not while it is busy. Throws MachineFailure if the machine refuses.
@@ -55,9 +57,10 @@ class Starter {
 
  private:
   Starter(const RunSettings& settings, std::uint32_t host, Path log, std::uint32_t waves,
-          const std::string& receivers_settings);
+          const SeatingShape& seating, const std::string& receivers_settings);
 
   const std::uint32_t host_;
+  const std::uint32_t first_guest_receiver_;
   const std::uint32_t waves_;
   const Path program_;
   const Path log_;
@@ -72,6 +75,10 @@ class Starter {
   const Mapping roster_mapping_;
   const Roster roster_{roster_mapping_.bytes()};
   const Descriptor lanes_;
+  // Only with guest receivers.
+  const std::size_t guest_table_bytes_;
+  Descriptor guest_table_memory_;
+  std::optional<Mapping> guest_table_mapping_;
 
   std::optional<Child> process_;
   std::size_t told_ = 0;

@@ -11,7 +11,9 @@
 #include <cstdio>
 #include <cstring>
 #include <optional>
+#include <vector>
 
+#include "cluster/receiver/guest_receiver.h"
 #include "cluster/receiver/invocation.h"
 #include "cluster/receiver/lean_heap.h"
 #include "cluster/receiver/receiver.h"
@@ -89,9 +91,40 @@ void move_to_cpu(std::uint32_t number) {
 }
 
 // The descriptor is closed after this, so no other receiver's result table is within reach.
-Mapping map_own_table(int tables, std::uint32_t receiver, const RunSettings& settings) {
+Mapping map_own_table(int tables, std::uint32_t position, std::size_t size) {
+  return {Descriptor(tables), Mapping::Access::kReadWrite, position * size, size};
+}
+
+// The host ends its receivers after its last batch, and counts any earlier end as a failure.
+[[noreturn]] void await_the_end() {
+  while (true) pause();
+}
+
+// It touches no memory ahead, since most never have a guest.
+[[noreturn]] void play_guests(const Invocation& invocation, const RunSettings& settings,
+                              const PhoneShare& share, RingReader& ring) {
+  close(invocation.lanes);
+  const std::uint32_t columns = ring.seating().shape().columns();
+  const Mapping table_memory = map_own_table(invocation.guest_tables, share.number_among_guests(),
+                                             ResultTable::bytes_for(settings.scenario, columns));
+  ResultTable table(table_memory.bytes(), settings.scenario, columns);
+
+  const Mapping homes_memory(Descriptor(invocation.tables), Mapping::Access::kReadOnly);
   const std::size_t size = ResultTable::bytes_for(settings);
-  return {Descriptor(tables), Mapping::Access::kReadWrite, receiver * size, size};
+  const std::size_t home_columns = share.assignment.most_phones_per_process();
+  std::vector<ResultTable> homes;
+  for (std::uint32_t home = 0; home < receivers_of(share.assignment, share.host); ++home) {
+    homes.emplace_back(homes_memory.bytes().subspan(home * size, size), settings.scenario,
+                       home_columns);
+  }
+
+  const LeanHeap heap(columns);
+  GuestReceiver receiver(settings, share, ring, table, homes);
+  table.set_ready_at(BootClock::now());
+  lower_priority_to(niceness_among(1));
+  while (receiver.step()) {
+  }
+  await_the_end();
 }
 
 void start(std::span<char*> words) {
@@ -106,9 +139,15 @@ void start(std::span<char*> words) {
   const std::uint32_t number = forked->number;
 
   show_number(words, number);
-  const Mapping table_memory = map_own_table(invocation.tables, number, settings);
-  ResultTable table(table_memory.bytes(), settings);
   const PhoneShare share{settings.assignment(), invocation.host, number};
+  if (share.plays_guests()) {
+    forked.reset();
+    play_guests(invocation, settings, share, ring);
+  }
+  if (invocation.guest_tables >= 0) close(invocation.guest_tables);
+  const Mapping table_memory =
+      map_own_table(invocation.tables, number, ResultTable::bytes_for(settings));
+  ResultTable table(table_memory.bytes(), settings);
   const LeanHeap heap(share.phones());
   std::optional<WaveLane> lane;
   if (Descriptor lanes(invocation.lanes); invocation.waves > 1) {
@@ -143,8 +182,7 @@ void start(std::span<char*> words) {
     receiver.free_scratch();
     LeanHeap::trim();
   }
-  // The host ends its receivers after its last batch, and counts any earlier end as a failure.
-  while (true) pause();
+  await_the_end();
 }
 
 }  // namespace

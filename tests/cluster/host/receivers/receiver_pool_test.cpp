@@ -11,6 +11,8 @@
 
 #include "cluster/host/processes.h"
 #include "cluster/host/receivers/child_state.h"
+#include "cluster/host/simulated_guests.h"
+#include "os/machine.h"
 #include "support/lower_limit.h"
 #include "support/small_run.h"
 #include "support/temporary_directory.h"
@@ -23,9 +25,9 @@ using testing::HasSubstr;
 
 class ReceiverPoolTest : public testing::Test {
  protected:
-  void start(std::uint32_t hosts_here = 1) {
+  void start(std::uint32_t hosts_here = 1, std::uint32_t host = 0) {
     write_file(folder / "counts", "oom_kill 0\n");
-    pool.emplace(run.settings, 0, folder / "counts", hosts_here);
+    pool.emplace(run.settings, host, folder / "counts", hosts_here);
     ASSERT_TRUE(tend_until([&] { return pool->is_ready(); }));
   }
 
@@ -150,7 +152,7 @@ TEST_F(ReceiverPoolTest, AReceiverThatAbortsHasFailedAndIsNotAbsent) {
 TEST_F(ReceiverPoolTest, OneThatFailsAtOnceWaitsForHalfASegmentAtMost) {
   run.scenario.segment_ms = 20;
   AlignedBytes table(ResultTable::bytes_for(run.settings));
-  ReceiverProcess receiver(run.settings, {run.settings.assignment(), 0, 0}, table);
+  ReceiverProcess receiver(run.scenario, {run.settings.assignment(), 0, 0}, {table, run.settings});
   receiver.prepare_start();
   const Instant now = BootClock::now();
   receiver.note_ending({.signal = SIGSEGV}, Blame::kOwn, now);
@@ -396,6 +398,167 @@ TEST_F(ReceiverPoolTest, NoReceiverIsStartedWithoutAPhone) {
   run.settings.hosts = 20;
   start();
   EXPECT_EQ(receivers().size(), 2);
+}
+
+// Of this process.
+Descriptor open_shared_memory(const std::string& name) {
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    if (std::filesystem::read_symlink(entry).string().starts_with("/memfd:" + name)) {
+      return Descriptor(open(entry.path().c_str(), O_RDWR | O_CLOEXEC));
+    }
+  }
+  return Descriptor();
+}
+
+// Its own phones have a process each, and it has one guest receiver.
+class StandInPoolTest : public ReceiverPoolTest {
+ protected:
+  static constexpr std::uint32_t kGuestReceiver = 10;
+
+  StandInPoolTest() {
+    run.settings.hosts = 3;
+    run.settings.receivers_per_host = kGuestReceiver;
+    run.settings.stand_ins = true;
+  }
+
+  void start_with_guests(std::uint32_t host = 0) {
+    start(guest_receivers_for(this_machine().cores), host);
+    await_room();
+    pool->seat(run.settings.assignment().seats(host), guests, 0);
+  }
+
+  void await_room() {
+    ASSERT_TRUE(tend_until([&] { return pool->most_guests() > 0; }));
+  }
+
+  void play(std::uint32_t segment) {
+    pool->begin_with(segment);
+    air(segment);
+    ASSERT_TRUE(tend_until([&] { return pool->reached() > segment; }));
+  }
+
+  void seal() {
+    batch = {};
+    pool->add_to(batch, turn, BootClock::now());
+  }
+
+  void strike_the_guest_receiver(int signal) {
+    kill(receivers().at(kGuestReceiver), signal);
+    ASSERT_TRUE(tend_until([&] { return pool->most_guests() == 0; }));
+  }
+
+  void expect_its_own_phones_unharmed() {
+    EXPECT_EQ(batch.outcomes, simulated_seats(run, turn.segment));
+    EXPECT_TRUE(batch.unplayed_places.empty() && batch.crashed_seats.empty());
+    EXPECT_EQ(batch.slowest_resume, 0);
+    EXPECT_TRUE(pool->is_ready());
+    EXPECT_EQ(pool->obstacle(), "");
+  }
+
+  GuestSeats guests = seats_in({{1, {2, 9}}, {2, {0, 3}}, {2, {6, 10}}});
+};
+
+TEST_F(StandInPoolTest, GuestsFareAsInASimulationAlsoIfTheyJoinAnOpenSegment) {
+  start_with_guests();
+  EXPECT_EQ(receivers().size(), 11);
+  for (std::uint32_t segment = 0; segment < 8; ++segment) {
+    play(segment);
+    if (segment == 3) {
+      guests.add({1, {0, 10}});
+      pool->seat(10, guests, segment + 1);
+      ASSERT_TRUE(tend_until([&] { return pool->is_done_with(turn); }));
+    }
+    seal();
+    expect_its_own_phones_unharmed();
+    EXPECT_EQ(batch.guests, simulated_guests(run, segment, guests)) << segment;
+  }
+}
+
+TEST_F(StandInPoolTest, AHostWithNoSeatsPlaysOnlyGuests) {
+  start_with_guests(3);
+  EXPECT_EQ(receivers().size(), 1);
+  play(0);
+  seal();
+  EXPECT_TRUE(batch.outcomes.empty());
+  EXPECT_EQ(batch.guests, simulated_guests(run, 0, guests));
+}
+
+TEST_F(StandInPoolTest, AGuestReceiversCrashFailsItsGuestsAlone) {
+  start_with_guests();
+  play(0);
+  strike_the_guest_receiver(SIGABRT);
+  seal();
+  expect_its_own_phones_unharmed();
+  std::vector<Guests> failed =
+      as_reported(run.settings.assignment(), guests, std::vector(30, Outcome{0, Cause::kFailed}));
+  for (Guests& some : failed) some.crashed_places = some.places;
+  EXPECT_EQ(batch.guests, failed);
+
+  await_room();
+  play(1);
+  seal();
+  expect_its_own_phones_unharmed();
+  EXPECT_EQ(batch.guests, simulated_guests(run, 1, guests));
+}
+
+TEST_F(StandInPoolTest, OneThatIsKilledOrStoppedHasNoGuestsWhateverItDecodedAndHoldsUpNoSeal) {
+  start_with_guests();
+  for (const int signal : {SIGKILL, SIGSTOP}) {
+    await_room();
+    play(turn.segment + 1);
+    strike_the_guest_receiver(signal);
+    pool->seat(10, guests, turn.segment + 1);
+    EXPECT_TRUE(pool->is_done_with(turn));
+    seal();
+    expect_its_own_phones_unharmed();
+    EXPECT_TRUE(batch.guests.empty());
+  }
+}
+
+TEST_F(StandInPoolTest, ASlowHostListsThePlacesThatItLeftToOthers) {
+  start_with_guests();
+  pool->seat(6, {}, 0);
+  play(0);
+  seal();
+  EXPECT_EQ(batch.unplayed_places, RangeSet({6, 10}));
+  const std::vector<Outcome> simulated = simulated_seats(run, 0);
+  for (std::uint32_t seat = 0; seat < 10; ++seat) {
+    EXPECT_EQ(batch.outcomes[seat],
+              HandoverOrder(10).place_of(seat) < 6 ? simulated[seat] : Outcome{});
+  }
+}
+
+TEST_F(StandInPoolTest, ARunWithoutStandInsHasNoGuestReceiverAndListsNoPlace) {
+  run.settings.stand_ins = false;
+  start();
+  EXPECT_EQ(receivers().size(), 10);
+  EXPECT_EQ(pool->most_guests(), 0);
+  EXPECT_FALSE(pool->ring().seating().exists());
+  turn = {0, BootClock::now(), Instant::max()};
+  seal();
+  EXPECT_TRUE(batch.unplayed_places.empty());
+}
+
+// The test writes the tables, as receivers that are stuck in a cohort would have left them.
+TEST_F(StandInPoolTest, APhoneThatWasBegunAndHasNoResultIsLateAndNotUnplayed) {
+  start_with_guests();
+  const Mapping own(open_shared_memory("layercast-tables"), Mapping::Access::kReadWrite);
+  const std::size_t size = ResultTable::bytes_for(run.settings);
+  ResultTable(own.bytes().subspan(4 * size, size), run.settings).set_begun(0, 0);
+  const Mapping others(open_shared_memory("layercast-guest-tables"), Mapping::Access::kReadWrite);
+  ResultTable guests_table(others.bytes(), run.scenario, pool->most_guests());
+  guests_table.set_begun(0, 1);
+  guests_table.set_result(0, 2, {{1, Cause::kLoss}});
+
+  turn = {0, BootClock::now(), Instant::max()};
+  seal();
+  RangeSet unplayed({0, 10});
+  unplayed.remove(Range::only(HandoverOrder(10).place_of(4)));
+  EXPECT_EQ(batch.unplayed_places, unplayed);
+  EXPECT_EQ(batch.guests, (std::vector<Guests>{{1, RangeSet({3, 5}), {{}, {1, Cause::kLoss}}}}));
+
+  pool->doubt_misses_if_paused(batch, turn.begins, BootClock::now(), /*host_paused=*/true);
+  EXPECT_EQ(batch.guests, (std::vector<Guests>{{1, RangeSet({4, 5}), {{1, Cause::kLoss}}}}));
 }
 
 }  // namespace

@@ -1,0 +1,58 @@
+// Keeps the ring's Seating, and knows whose phone each position in its lists is. It touches no
+// process or clock.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "cluster/receiver/seating.h"
+#include "cluster/standins/seats.h"
+#include "results/format/guests.h"
+
+namespace layercast::inline host {
+
+class GuestBook {
+ public:
+  struct Try {
+    Outcome outcome;
+    bool has_crashed = false;
+  };
+
+  // The seating must exist. The host begins with all its own places, and no guests.
+  GuestBook(PhoneAssignment assignment, std::uint32_t host, const Seating& seating);
+
+  // The segments before this one are sealed, or not the host's. Call it before receivers are told.
+  void begin_with(std::uint32_t segment);
+  // From now on. The segments before `first_unpublished` may be in play, so they keep their guests,
+  // and only gain others. A list that is full takes no more.
+  void seat(std::uint32_t own_places, const GuestSeats& guests, std::uint32_t first_unpublished);
+
+  // The segments that have a list.
+  Range listed() const { return {first_, first_ + lists_.size()}; }
+  bool has_guests(std::uint32_t segment) const;
+  // Of a listed segment: those guests for whose position there was a try.
+  std::vector<Guests> report(
+      std::uint32_t segment,
+      const std::function<std::optional<Try>(std::uint32_t position)>& try_at) const;
+
+ private:
+  struct List {
+    GuestSeats seats;
+    std::vector<SeatStretch> in_order;
+  };
+
+  void update_list(std::uint32_t segment, bool may_drop);
+
+  const PhoneAssignment assignment_;
+  Seating seating_;
+  std::vector<List> lists_;  // As the seating's rows.
+  std::uint32_t first_ = 0;
+  GuestSeats guests_;
+};
+
+// Leaves out those that missed their margin or their deadline.
+void drop_late_guests(std::vector<Guests>& guests);
+
+}  // namespace layercast::inline host
