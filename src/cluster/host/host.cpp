@@ -18,11 +18,14 @@
 #include "cluster/feed/host_feed.h"
 #include "cluster/feed/timing.h"
 #include "cluster/host/farewell.h"
+#include "cluster/host/guest_desk.h"
 #include "cluster/host/host_run.h"
 #include "cluster/host/sealing.h"
+#include "cluster/host/speed/speed_probe.h"
 #include "core/base/error.h"
 #include "os/fatal_signals.h"
 #include "os/machine.h"
+#include "os/random_id.h"
 #include "results/evidence/lost_hosts.h"
 
 namespace layercast::inline host {
@@ -95,6 +98,7 @@ class Host final : public Role {
     is_leaving_ = true;
     retry_.reset();
     if (!run_ || !run_->has_begun() || run_->is_over()) return say_goodbye();
+    tend_the_desk();
     farewell_.emplace(context_.loop, *run_, reporter_, [this] {
       watch_the_feed();
       say_goodbye();
@@ -118,6 +122,7 @@ class Host final : public Role {
   void say_goodbye() {
     looks_.reset();
     if (run_ && run_->has_begun()) reporter_.say_goodbye();
+    close_the_desk();
     run_.reset();
   }
 
@@ -132,6 +137,7 @@ class Host final : public Role {
     }
     if (settings.id != run_id_ && was_long_away()) reporter_.retire_enrolment();
     if (reporter_.unfinished_run().value_or(settings.id) != settings.id) mark_a_slow_start();
+    close_the_desk();
     run_.reset();
     feed_failures_.reset();
     retry_.reset();
@@ -143,7 +149,7 @@ class Host final : public Role {
     const std::uint32_t host = context_.self.index;
     const Scenario& scenario = settings.scenario;
     only_relays_ =
-        settings.blank || host >= settings.hosts || settings.assignment().seats(host) == 0;
+        settings.blank || (!settings.stand_ins && settings.assignment().seats(host) == 0);
     // A parent with an older run was no guide to this one.
     if (reporter_.is_astray()) watch_.log().note_wait(BootClock::now());
     reporter_.enrol(run_id_, only_relays_ ? 0 : scenario.segments, leeway_in(scenario),
@@ -171,8 +177,8 @@ class Host final : public Role {
   }
 
   std::uint32_t hosts_here(const RunSettings& settings) const {
-    const std::uint32_t hosts =
-        settings.sharing.empty() ? 1 : settings.sharing[context_.self.index];
+    const std::uint32_t host = context_.self.index;
+    const std::uint32_t hosts = host < settings.sharing.size() ? settings.sharing[host] : 1;
     if (hosts > 1) spdlog::info("{} hosts take turns on these cores", hosts);
     return hosts;
   }
@@ -237,6 +243,7 @@ class Host final : public Role {
       reporter_.note_origin(origin(BootClock::now()));
       watch_the_feed();
       watch_the_memory();
+      tend_the_desk();
       if (const auto behind = feed_.leaps().behind_with_a_peer()) run_->take_back(*behind);
     } else if (!only_relays_) {
       leave_a_trace();
@@ -321,6 +328,42 @@ class Host final : public Role {
     if (reporter_.is_bypassing()) reporter_.owe_before(feed_failures_->first_unharmed());
   }
 
+  void tend_the_desk() {
+    if (!run_->settings().stand_ins) return;
+    const Instant now = BootClock::now();
+    const Scenario& scenario = run_->settings().scenario;
+    const bool is_able = !is_leaving_ && !feed_failures_->is_behind() && run_->can_play();
+    if (!desk_) {
+      if (!run_->is_over()) open_the_desk(is_able, now);
+    } else if (run_->is_over() && now > origin(now) + scenario.deadline_of(scenario.segments - 1)) {
+      // Until then, hosts that are still at work would take its silence for a loss.
+      close_the_desk();
+    } else {
+      desk_->set_able(is_able, now);
+    }
+  }
+
+  void open_the_desk(bool is_able, Instant now) {
+    const std::uint32_t host = context_.self.index;
+    probe_.emplace(run_->settings(), host);
+    desk_.emplace(homes_of(run_->settings()), host, random_id(),
+                  GuestDesk::Handlers{.send = std::bind_front(&Reporter::send_stand_in, &reporter_),
+                                      .seat = std::bind_front(&HostRun::seat, &*run_)},
+                  GuestDesk::Means{probe_->phones(), run_->most_guests()}, is_able, now);
+    beats_ = context_.loop.every(StandInRules().beat, [this] {
+      desk_->beat({probe_->measure(), run_->most_guests()}, BootClock::now());
+    });
+    reporter_.on_stand_in(
+        [this](const StandInMessage& message) { desk_->hear(message, BootClock::now()); });
+  }
+
+  void close_the_desk() {
+    reporter_.on_stand_in({});
+    beats_.reset();
+    desk_.reset();
+    probe_.reset();
+  }
+
   // When run time was 0, at the latest.
   Instant origin(Instant now) const { return now - feed_.clock()->at_least(now); }
 
@@ -392,6 +435,10 @@ class Host final : public Role {
   Reporter reporter_;
   OnFatalSignal crash_;
   std::optional<HostRun> run_;
+  // While a run with stand-ins is on air.
+  std::optional<SpeedProbe> probe_;
+  std::optional<GuestDesk> desk_;
+  Subscription beats_;
   std::optional<Farewell> farewell_;
   std::optional<FeedFailures> feed_failures_;  // Once the run has begun.
   HostFeed feed_;
