@@ -10,6 +10,7 @@
 #include "cluster/receiver/cohorts.h"
 #include "cluster/receiver/lean_heap.h"
 #include "cluster/receiver/result_table.h"
+#include "cluster/receiver/seating.h"
 #include "cluster/receiver/timetable.h"
 #include "core/coding/air.h"
 
@@ -121,7 +122,7 @@ double plans_held_by_tower(const Scenario& scenario) {
 }
 
 Tenants with_guest_receivers(Tenants tenants, double cores) {
-  if (tenants.hosts > 0) tenants.guest_receivers = tenants.hosts * std::ceil(cores / tenants.hosts);
+  if (tenants.hosts > 0) tenants.guest_receivers = tenants.hosts * guest_receivers_for(cores / tenants.hosts);
   return tenants;
 }
 
