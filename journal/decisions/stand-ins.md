@@ -1,11 +1,11 @@
 # Stand-ins: phones that outlive their machine
 
-**Nothing calls this code yet, and no real phone has moved.** `src/cluster/standins` has the messages and the two state machines, tested in virtual time. The last section says how to wire them in.
+This page is about who decides, and how orders travel. [The manual](../../docs/internals/stand-ins.md) walks through one fault.
 
 ## The problem
 
-Phones are dealt once. A lost machine's are gone for the rest of the match, a slowed machine's miss while others idle (case V101), and a machine that arrives gets none. So sizing
-must distrust every machine. Yet phones keep no state and every host holds every block, so only an order has to travel.
+Up to 0.7.0, phones were dealt once. A lost machine's were gone for the rest of the match, a slowed machine's missed while others idled ([V101](../bugs/V101-machine-slows-after-its-timing.md)), and a machine
+that arrived got none. So sizing had to distrust every machine. Yet phones keep no state and every host holds every block, so only an order has to travel.
 
 While there is room, no phone may be out for more than two segments, or 2 s if that is longer. Phones go home when they can, a calm match moves none, no host takes more than it has
 time for, and nothing about a phone's losses steers a move. A collector must stay under half a core at 5,000 hosts.
@@ -114,64 +114,14 @@ part of the receiver's kernel time.
 half core**, and beating half as often neither mends that nor keeps the limit on outages. We had planned to use the reports' links for everything. Instead the regular beats should be datagrams to one
 socket, once there are over about 1,000 hosts. Even then the reports' own cost must fall. That was not studied here.
 
-## How to wire it in
+## On the real links
 
-Each step can land alone, and 1 to 3 change no run. Paths are below `src/`, and those of steps 2 to 4 below `src/cluster/`.
-
-### 1. Settings and stored records
-
-Guests travel in their stand-in's ordinary batch, so spools, acknowledgements and fetching do not change. `Batch::guests`, `Batch::unplayed_places`, the `HandoverOrder` of places,
-their precedence and `stood_in` were written separately, and come first: see [the precedence](precedence.md). That leaves:
-
-| File | Change |
+| Choice | What lost, and why |
 |---|---|
-| `core/scenario/run_settings.*` | Add `stand_ins`, and `machines` as in `Homes`. Runs without them have none. |
-| `results/format/guests.*` | Move `HandoverOrder` to `core/scenario`, since receivers need it and do not link `results`. |
-| `results/outcomes/merge.cpp` | `fits()` must admit a host beyond `settings.hosts`, which has guests and no seats. |
-| `results/evidence/{gaps,lost_hosts,slow_resumes}.cpp`, `cluster/control/run/collection.cpp` | They go by `settings.hosts`. A host that joined must not be out of range, and the operator must wait for its last batch. |
-| `results/outcomes/outcome_reader.cpp` | In a run with `stand_ins`, a damaged batch may have had guests, so their homes are unreported too. Writing off a lost home must keep its guests. |
+| The messages share the reports' links, as one more kind of `ReportMessage`. | Links of their own would double the handshakes of a collector that restarts, which is already its dearest moment. |
+| A collector keeps a decider for each run whose hosts beat, and drops it after a silent minute. | The plan had one, for the newest run. But serials start again after a store is wiped, and a rule for "newest" could then pick a dead run. A host that is stuck in an old run now gets a decider to itself, which does no harm. |
+| It reads the deal from the settings that it keeps anyway, on a worker. | Hosts could send their seats in each beat. But a collector that restarts must know the seats of a host that is already dead. |
+| `auto` moves phones only between hosts that share no core. | On shared cores a slow host has only slow neighbours. It would also have changed up to 148 cases and 64 schedules that test absence, by a search of them. |
 
-### 2. Guest receivers
-
-| File | Change |
-|---|---|
-| `receiver/ring.*` | Each frame gains the host's `own_places`, fixed at the opening, and a list of guests' stretches that only grows while the segment is open. A guest's index is its position in that list. A release marks its entry. Bound the list, and let the host offer no more room once it is full. |
-| `receiver/phone_share.h`, `cohorts.*` | `Pass` skips a seat whose place is not below `own_places`. A guest receiver takes every n-th index of the list. |
-| `receiver/guest_receiver.{h,cpp}`, new | As `Receiver`, over that list, with the same `Player`. It plays only whole blocks, and looks at the list again when the bell rings, so that an order counts for the open segment. It sleeps while it has no guests. |
-| `receiver/wave_lane.*` | A guest enters only while no home receiver waits with that segment or an earlier one. Hosts with guest receivers need lanes even with one wave. |
-| `receiver/result_table.*`, `invocation.*`, `program/main.cpp` | One guest receiver for each of the host's cores, numbered after its own. Their tables have columns for the most room that the host will offer. |
-| `host/receivers/{starter,receiver_pool,receiver_process}.*` | Start them with the run. Their crash marks only guests, and counts towards neither `slowest_resume` nor readiness. `reached()` must include them while the segment has guests, or `HostRun` seals too early. `enter_outcomes()` fills `Batch::guests`. It lists as unplayed **every own place with no result** while the host carries fewer than all. Otherwise those are `missed` on a whole block, which undoes the stand-in's decode. |
-| `host/host_run.cpp`, `timeliness.cpp` | Guests' decodes count towards the last decode and `unconfirmed`. A pause, a freeze or missing slots drop them, and drafts have none. |
-| `control/sizing/capacity.cpp` | Count their processes and memory. |
-
-Test it with scripted guests: the home's phones are unchanged, and the guests equal `simulate`.
-
-### 3. A host's speed
-
-`host/speed_probe.{h,cpp}`, new, times a fixed, made-up cohort four times a second, at the receivers' priority and on a thread of its own. The phones that fit a frame are the
-dealer's room for this host, scaled by that timing against the trial's. Real lateness must not enter, since it depends on losses.
-Measure first how the probe behaves beside the host's own busy receivers: they must not read as a slow machine. This is the least certain step. Until it is done, pass the dealer's
-figure as a constant. That covers every fault but a slow machine.
-
-### 4. Links
-
-| File | Change |
-|---|---|
-| `collector/reconcile.proto`, `messages.*`, `exchange.*` | `ReportMessage` gains `bytes stand_in`. `Exchange` hands it to a callback before `receive()`, and can send one. New links would double a restarted collector's handshakes. |
-| `collector/reporter.*` | Sends to all collectors or to all but one, and passes on what comes. |
-| `collector/dispatch.{h,cpp}`, new, and `collector.cpp` | Holds the `Decider` of the newest run with `stand_ins` in the `Catalogue`, which needs an accessor. It is made at that run's first beat. `review()` already runs every 100 ms. Send on the host's newest open link in `writers_`, and call `lose()` when its last has closed. Only hosts may beat, and `BadInput` drops the link. A failing disk must not stop it. |
-| `host/guest_desk.{h,cpp}`, new, and `host.cpp` | Holds the `StandIn` from `begin()` to the run's end, with the probe's timer, and beats after each call. It is able while its receivers are ready and `FeedFailures::is_behind()` is false, and until `leave()`. It copies `own_places()` and `guests()` to the ring. A host with no seats no longer `only_relays_` if the run has stand-ins. |
-| `control/deal/dealer.cpp`, `../cli/run_command.cpp` | `--stand-ins` and `--survive`. `machines` comes from `machines_of()`, and is empty for `always`. With one machine, `auto` is off. |
-
-That is enough for about 1,000 hosts. Beyond them, add `net/beat_socket.{h,cpp}`: one UDP socket on each collector, read with `recvmmsg` every few milliseconds, with each host's key taken from its
-link as `datagram_session` does. That class has a descriptor for each link, so it would not do. Only the timer's beats go that way, and all go over the link where datagrams do not get through.
-The state machines already bear lost and reordered messages, but one lost beat makes a gap of just `fresh`. So give the simulation true losses of beats first, and choose `fresh` and `silence` again.
-
-Vouches make a collector speak to a few hosts unasked, which `Reporter::listen()` will count as hearing it. That is true evidence, but the fault suite must confirm that no rule
-counted on the silence.
-
-### 5. Real tests
-
-A twin with `--stand-ins always` for a dozen schedules: one for each of the simulation's main mishaps. Planted bugs: a guest counted beside its home, a guest that overrules
-a late try, and an unplayed place whose cohort was begun. The judge in `tests/promises/judge` must learn guests, and `docs/internals` needs a page. Then case V101, which also needs `--fit` to fill under half of two machines. It allows no miss at all,
-so the head start must absorb the 0.75 s or so that a slow host takes to shed. The simulation has no head start, and loses up to two segments there.
+A host that [joins](../../docs/cluster.md#add-hosts) needed nothing new of the feed or the collectors, since both already took any certified host.
+The operator waits briefly for its last batch, although it owes none.
