@@ -10,7 +10,7 @@ from pathlib import Path
 
 from promises.judge.findings import Rule
 from promises.judge.judgement import RETURNS
-from promises.judge.outcome_rules import WITHHELD
+from promises.judge.outcome_rules import OVERRULED, WITHHELD
 from promises.lab.trial import RIVAL_SIMULATION
 from promises.runner import Job, run
 from promises.schedules import SCHEDULES
@@ -194,6 +194,13 @@ BUGS = {
             Rule.DEADLINE,
             "results",
             "StandInsTest.ItMendsWhatItsHomeNeverBeganButNotWhatWasLateThere",
+        ),
+        Bug(
+            "late-cohort-called-unplayed",
+            "stand_ins_late_at_home",
+            f"no {OVERRULED}",
+            "host",
+            "StandInPoolTest.APhoneThatWasBegunAndHasNoResultIsLateAndNotUnplayed",
         ),
         Bug(
             "overload-called-absence",
