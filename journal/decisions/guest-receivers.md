@@ -51,6 +51,7 @@ For the same reason an order reopens the host's record of until when a segment w
 | How it knows | No result | A mark in the table, set before the cohort's clock starts | A receiver that is stuck in a cohort has no result either, and that try is spent. |
 
 We first kept the old places for a segment with under a frame left, since no stand-in is sure to finish it. But a home that is still at work that late will seldom finish it either, so the rule went.
+One exception stays: a segment whose turn is over. Under a long deadline the home may still have seconds for it, while its stand-ins have sealed it.
 
 ## Which guests are reported
 

@@ -80,7 +80,7 @@ void HostRun::bundle_arrived(Bundle bundle) {
 
 void HostRun::seat(std::uint32_t own_places, const GuestSeats& guests) {
   if (is_over()) return;
-  pool_->seat(own_places, guests, gate_.end_of_released());
+  pool_->seat(own_places, guests, {in_turn_, gate_.end_of_released()});
   // Segments that were finished may be decoded again, and sealing must know until when.
   finished_ = 0;
   all_in_since_.reset();

@@ -21,7 +21,7 @@ std::optional<std::uint32_t> Cast::phone_at(std::uint32_t segment, std::uint32_t
     return seating_.guest_at(
         segment, place * seating_.shape().guest_receivers + share_.number_among_guests());
   }
-  if (seating_.exists() && order_.place_of(share_.seat_at(place)) >= seating_.own_places()) {
+  if (seating_.exists() && order_.place_of(share_.seat_at(place)) >= seating_.own_places(segment)) {
     return std::nullopt;
   }
   return share_.phone_at(place);

@@ -11,8 +11,8 @@ namespace {
 // A fifth of what a phone of real video takes on the fastest core that we have.
 constexpr Duration kQuickestPhone = std::chrono::microseconds(5);
 
-enum HeadWord : std::size_t { kEdition, kOwnPlaces, kHeadWords };
-enum RowWord : std::size_t { kGuests, kFirstGuest };
+enum HeadWord : std::size_t { kEdition, kHeadWords };
+enum RowWord : std::size_t { kOwnPlaces, kGuests, kFirstGuest };
 
 }  // namespace
 
@@ -53,12 +53,12 @@ std::uint32_t Seating::edition() const { return words_[kEdition].load(std::memor
 
 void Seating::next_edition() { words_[kEdition].fetch_add(1, std::memory_order_release); }
 
-std::uint32_t Seating::own_places() const {
-  return words_[kOwnPlaces].load(std::memory_order_relaxed);
+std::uint32_t Seating::own_places(std::uint32_t segment) const {
+  return word(segment, kOwnPlaces).load(std::memory_order_relaxed);
 }
 
-void Seating::set_own_places(std::uint32_t places) {
-  words_[kOwnPlaces].store(places, std::memory_order_relaxed);
+void Seating::set_own_places(std::uint32_t segment, std::uint32_t places) {
+  word(segment, kOwnPlaces).store(places, std::memory_order_relaxed);
 }
 
 std::uint32_t Seating::guests(std::uint32_t segment) const {

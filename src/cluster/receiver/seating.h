@@ -1,9 +1,9 @@
-// In a run with stand-ins, the part of the ring that tells who is played: how many
-// of the host's own places, and which guests in each segment. Only the host writes it.
+// In a run with stand-ins, the part of the ring that tells who is played in each segment: how many
+// of the host's own places, and which guests. Only the host writes it.
 //
-//   | edition | own places | row 0 | row 1 | ...          segment s lies in row s % rows
+//   | edition | row 0 | row 1 | ...          segment s lies in row s % rows
 //
-//   a row:  | count of guests | a phone's number for each guest |
+//   a row:  | own places | count of guests | a phone's number for each guest |
 //
 // The rows hold the first segments that are unsealed. Once a block is published, its list only
 // grows, so a guest's position in it can name its result.
@@ -51,8 +51,8 @@ class Seating {
 
   // The host plays so many of its places, from the first of its HandoverOrder. A change counts from
   // the next cohort on.
-  std::uint32_t own_places() const;
-  void set_own_places(std::uint32_t places);
+  std::uint32_t own_places(std::uint32_t segment) const;
+  void set_own_places(std::uint32_t segment, std::uint32_t places);
 
   std::uint32_t guests(std::uint32_t segment) const;
   std::uint32_t guest_at(std::uint32_t segment, std::uint32_t position) const;

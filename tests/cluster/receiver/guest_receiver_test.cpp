@@ -34,7 +34,7 @@ struct TwoHosts : SmallRun {
 class GuestReceiverTest : public testing::Test {
  protected:
   GuestReceiverTest() {
-    seating.set_own_places(kSeats);
+    for (std::uint32_t row = 0; row < shape.seating.rows; ++row) seating.set_own_places(row, kSeats);
     for (int i = 0; i < 2; ++i) homes.emplace_back(memory.emplace_back(kTableBytes), run.settings);
     home.emplace(run.settings, PhoneShare{run.settings.assignment()}, rings.emplace_back(ring_memory),
                  homes[0], 1, nullptr, clocks());
@@ -253,7 +253,7 @@ TEST_F(GuestReceiverTest, AHomeLeavesThePlacesThatItHasHandedOverEvenInAnOpenSeg
   for (int cohort = 0; cohort < 3; ++cohort) ASSERT_EQ(home->work(), 0s);
   std::vector<bool> was_begun(kSeats);
   for (std::uint32_t seat = 0; seat < kSeats; ++seat) was_begun[seat] = homes[0].was_begun(0, seat);
-  seating.set_own_places(80);
+  seating.set_own_places(0, 80);
   play_all_that_is_due(*home);
 
   for (std::uint32_t seat = 0; seat < kSeats; ++seat) {

@@ -24,23 +24,26 @@ void append(std::vector<Guests>& all, std::uint32_t home, std::uint64_t place, G
 GuestBook::GuestBook(PhoneAssignment assignment, std::uint32_t host, const Seating& seating)
     : assignment_(std::move(assignment)),
       seating_(seating),
-      lists_(seating.shape().rows) {
-  seating_.set_own_places(assignment_.seats(host));
+      lists_(seating.shape().rows),
+      own_places_(assignment_.seats(host)) {
+  for (std::uint32_t row = 0; row < lists_.size(); ++row) seating_.set_own_places(row, own_places_);
 }
 
 void GuestBook::begin_with(std::uint32_t segment) {
   const std::uint32_t was_unlisted = listed().end;
   first_ = std::max(first_, segment);
   for (std::uint32_t next = std::max(was_unlisted, first_); next < listed().end; ++next) {
+    seating_.set_own_places(next, own_places_);
     update_list(next, /*may_drop=*/true);
   }
 }
 
-void GuestBook::seat(std::uint32_t own_places, const GuestSeats& guests, std::uint32_t first_unpublished) {
-  seating_.set_own_places(own_places);
+void GuestBook::seat(std::uint32_t own_places, const GuestSeats& guests, Progress progress) {
+  own_places_ = own_places;
   guests_ = guests;
   for (std::uint32_t segment = first_; segment < listed().end; ++segment) {
-    update_list(segment, /*may_drop=*/segment >= first_unpublished);
+    if (segment >= progress.first_in_turn) seating_.set_own_places(segment, own_places);
+    update_list(segment, /*may_drop=*/segment >= progress.first_unpublished);
   }
   seating_.next_edition();
 }

@@ -15,6 +15,14 @@ namespace layercast::inline host {
 
 class GuestBook {
  public:
+  // How far the unsealed segments have come.
+  struct Progress {
+    // An earlier one keeps its own places, since its stand-ins may have sealed it.
+    std::uint32_t first_in_turn = 0;
+    // An earlier one may be in play, so it keeps its guests, and only gains others.
+    std::uint32_t first_unpublished = 0;
+  };
+
   struct Try {
     Outcome outcome;
     bool has_crashed = false;
@@ -25,9 +33,8 @@ class GuestBook {
 
   // The segments before this one are sealed, or not the host's. Call it before receivers are told.
   void begin_with(std::uint32_t segment);
-  // From now on. The segments before `first_unpublished` may be in play, so they keep their guests,
-  // and only gain others. A list that is full takes no more.
-  void seat(std::uint32_t own_places, const GuestSeats& guests, std::uint32_t first_unpublished);
+  // From now on. A list that is full takes no more.
+  void seat(std::uint32_t own_places, const GuestSeats& guests, Progress progress);
 
   // The segments that have a list.
   Range listed() const { return {first_, first_ + lists_.size()}; }
@@ -49,6 +56,7 @@ class GuestBook {
   Seating seating_;
   std::vector<List> lists_;  // As the seating's rows.
   std::uint32_t first_ = 0;
+  std::uint32_t own_places_;
   GuestSeats guests_;
 };
 

@@ -47,9 +47,9 @@ void ReceiverPool::begin_with(std::uint32_t segment) {
 }
 
 void ReceiverPool::seat(std::uint32_t own_places, const GuestSeats& guests,
-                        std::uint32_t first_unpublished) {
+                        GuestBook::Progress progress) {
   ensure(book_.has_value());
-  book_->seat(own_places, guests, first_unpublished);
+  book_->seat(own_places, guests, progress);
   ring().ring_bell();
 }
 

@@ -28,7 +28,7 @@ class ReceiverPool {
 
   // Each as the GuestBook's. The second is only for a run with stand-ins.
   void begin_with(std::uint32_t segment);
-  void seat(std::uint32_t own_places, const GuestSeats& guests, std::uint32_t first_unpublished);
+  void seat(std::uint32_t own_places, const GuestSeats& guests, GuestBook::Progress progress);
   // How many guests its lists hold. 0 while some guest receiver cannot play.
   std::uint32_t most_guests() const;
 

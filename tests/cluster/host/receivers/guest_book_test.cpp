@@ -77,7 +77,7 @@ TEST_F(GuestBookTest, ASegmentHasTheGuestsOfItsOpeningAndAllThatCameAfterEachInI
         std::map<std::uint32_t, std::vector<std::uint32_t>> before;
         for (std::uint32_t open = unsealed; open < unpublished; ++open) before[open] = list_of(open);
         const std::uint32_t edition = seating->edition();
-        book->seat(assignment.seats(0), wanted, unpublished);
+        book->seat(assignment.seats(0), wanted, {.first_unpublished = unpublished});
         ASSERT_NE(seating->edition(), edition);
         for (const auto& [segment, phones] : before) {
           owed[segment].add(wanted);
@@ -91,17 +91,19 @@ TEST_F(GuestBookTest, ASegmentHasTheGuestsOfItsOpeningAndAllThatCameAfterEachInI
 
 TEST_F(GuestBookTest, AFullListTakesNoMoreAndTheNextHasTheNewGuests) {
   open(60);
-  book->seat(25, seats_in({{1, {0, 50}}}), 0);
-  book->seat(25, seats_in({{2, {0, 50}}}), 1);
+  book->seat(25, seats_in({{1, {0, 50}}}), {});
+  book->seat(25, seats_in({{2, {0, 50}}}), {.first_unpublished = 1});
   EXPECT_EQ(report(0), expected(seats_in({{1, {0, 50}}, {2, {0, 10}}})));
   EXPECT_EQ(report(1), expected(seats_in({{2, {0, 50}}})));
 }
 
-TEST_F(GuestBookTest, AHostBeginsWithAllItsOwnPlaces) {
+TEST_F(GuestBookTest, ASlowHostKeepsAllItsPlacesOnlyInSegmentsWhoseTurnIsOver) {
   open(60);
-  EXPECT_EQ(seating->own_places(), 25);
-  book->seat(10, {}, 0);
-  EXPECT_EQ(seating->own_places(), 10);
+  book->seat(10, {}, {.first_in_turn = 1, .first_unpublished = 2});
+  EXPECT_EQ(seating->own_places(0), 25);
+  EXPECT_EQ(seating->own_places(1), 10);
+  book->begin_with(1);
+  EXPECT_EQ(seating->own_places(4), 10);
 }
 
 TEST(DropLateGuests, KeepsAllOthersInTheirPlaces) {

@@ -424,7 +424,7 @@ class StandInPoolTest : public ReceiverPoolTest {
   void start_with_guests(std::uint32_t host = 0) {
     start(guest_receivers_for(this_machine().cores), host);
     await_room();
-    pool->seat(run.settings.assignment().seats(host), guests, 0);
+    pool->seat(run.settings.assignment().seats(host), guests, {});
   }
 
   void await_room() {
@@ -465,7 +465,7 @@ TEST_F(StandInPoolTest, GuestsFareAsInASimulationAlsoIfTheyJoinAnOpenSegment) {
     play(segment);
     if (segment == 3) {
       guests.add({1, {0, 10}});
-      pool->seat(10, guests, segment + 1);
+      pool->seat(10, guests, {.first_unpublished = segment + 1});
       ASSERT_TRUE(tend_until([&] { return pool->is_done_with(turn); }));
     }
     seal();
@@ -507,7 +507,7 @@ TEST_F(StandInPoolTest, OneThatIsKilledOrStoppedHasNoGuestsWhateverItDecodedAndH
     await_room();
     play(turn.segment + 1);
     strike_the_guest_receiver(signal);
-    pool->seat(10, guests, turn.segment + 1);
+    pool->seat(10, guests, {.first_unpublished = turn.segment + 1});
     EXPECT_TRUE(pool->is_done_with(turn));
     seal();
     expect_its_own_phones_unharmed();
@@ -517,7 +517,7 @@ TEST_F(StandInPoolTest, OneThatIsKilledOrStoppedHasNoGuestsWhateverItDecodedAndH
 
 TEST_F(StandInPoolTest, ASlowHostListsThePlacesThatItLeftToOthers) {
   start_with_guests();
-  pool->seat(6, {}, 0);
+  pool->seat(6, {}, {});
   play(0);
   seal();
   EXPECT_EQ(batch.unplayed_places, RangeSet({6, 10}));
