@@ -81,7 +81,9 @@ def test_a_guest_has_the_excuses_of_its_stand_in_and_not_of_its_home() -> None:
     assert not broken_by(exported(MISSED, 1), late, KILL, Fault("host-2/2", Kind.KILL, 10.5, 10.5))
     timely, paused = [batch(1, DECODED, DECODED)], replace(KILL, kind=Kind.PAUSE)
     assert not broken_by(exported(DECODED, 1), timely, paused)
-    assert Rule.DEADLINE in broken_by(exported(DECODED, 1), timely, replace(paused, target="host-2"))
+    assert Rule.DEADLINE in broken_by(
+        exported(DECODED, 1), timely, replace(paused, target="host-2")
+    )
 
 
 def test_a_fault_of_the_guests_receiver_excuses_none_of_the_hosts_own_phones() -> None:

@@ -49,7 +49,8 @@ class Evidence {
       if (!is_reported && (is_unfinished || !written_off_.contains(index))) {
         verdict_.unreported[index].add(segment);
         verdict_.unreported_phones[index] =
-            assignment.seats(index) - std::count(host.unreported.begin(), host.unreported.end(), false);
+            assignment.seats(index) -
+            std::count(host.unreported.begin(), host.unreported.end(), false);
       }
       add_stand_ins(index, host, segment);
       if (host.is_lost) verdict_.gone[index].add(segment);

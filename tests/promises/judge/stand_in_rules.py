@@ -41,7 +41,9 @@ class StandInCheck:
         settings = timeline.settings
         faults = [fault for fault in timeline.faults if fault.kind not in HARMLESS]
         self._edges = [edge for fault in faults for edge in fault.span]
-        self._troubles = [[*unfed.get(host, []), *timeline.stalls] for host in range(settings.hosts)]
+        self._troubles = [
+            [*unfed.get(host, []), *timeline.stalls] for host in range(settings.hosts)
+        ]
         for fault in faults:
             if fault.role == "host" and index_of(fault.node) < settings.hosts:
                 self._troubles[index_of(fault.node)].append(fault.span)

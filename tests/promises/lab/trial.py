@@ -178,7 +178,9 @@ class _Rehearsal:
         threading.Thread(target=lab.watch_openings, args=(started, settings), daemon=True).start()
         with concurrent.futures.ThreadPoolExecutor(1 + len(stopped)) as threads:
             join_s = self._trial.join_s
-            joins = [] if join_s is None else [threads.submit(lab.add_host, started.latest + join_s)]
+            joins = (
+                [] if join_s is None else [threads.submit(lab.add_host, started.latest + join_s)]
+            )
             stops = [threads.submit(lab.stop_at_work, each, started, settings) for each in stopped]
             faults = self._strike_all(operator, started.latest)
             self._tend_until(lambda: all(job.done() for job in (*stops, *joins)))

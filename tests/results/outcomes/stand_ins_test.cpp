@@ -41,8 +41,10 @@ class StandInsTest : public VerdictTest {
   void lose_the_home() {
     std::erase_if(batches, [](const Batch& one) { return one.host == 1 && one.segment >= 2; });
     const Roll roll{kAllCollectors, RangeSet(Range::only(0))};
-    const Incarnation last_roll{
-        .run = kRun, .host = kFirstTowerWriter, .id = 9, .mark = Incarnation::Mark{.last_roll = roll}};
+    const Incarnation last_roll{.run = kRun,
+                                .host = kFirstTowerWriter,
+                                .id = 9,
+                                .mark = Incarnation::Mark{.last_roll = roll}};
     std::vector reports{seal(last_roll), seal(Incarnation{.run = kRun, .host = 1, .id = 1})};
     for (std::uint32_t segment = 0; segment < 4; ++segment) {
       reports.push_back(seal(SendRecord{kRun, kFirstTowerWriter, 1, segment, RangeSet({0, 10})}));
