@@ -61,7 +61,7 @@ class HostRunTest : public testing::Test {
     // It has spent its life waiting. Time that the watch never saw would count as overload.
     if (!has_guide) watch->log().note(BootClock::now(), started_ago, heard());
     host.emplace(
-        loop, metrics, run.settings, number, *watch,
+        loop, metrics, run.settings, host_number, *watch,
         HostRunHandlers{
             .clock = [this] { return read_clock(); },
             .predecessors_end = [this] { return predecessors_end; },
@@ -122,7 +122,7 @@ class HostRunTest : public testing::Test {
 
   std::optional<TestClock> test_clock{std::in_place};
   SmallRun run{30, 3};
-  std::uint32_t number = 0;
+  std::uint32_t host_number = 0;
   Loop loop;
   Metrics metrics;
   std::optional<Duration> next_reading;
@@ -604,7 +604,7 @@ class StandInRunTest : public HostRunTest {
     start(segments, segment_ms, 600'000);
     ASSERT_TRUE(loop.run_until([&] { return host->most_guests() > 0; }, kPatience));
     set_time(time);
-    host->seat(run.settings.assignment().seats(number), guests);
+    host->seat(run.settings.assignment().seats(host_number), guests);
   }
 
   GuestSeats guests = seats_in({{1, {3, 12}}});
@@ -621,7 +621,7 @@ TEST_F(StandInRunTest, ABatchHasItsGuestsUnlessItLacksSlots) {
 }
 
 TEST_F(StandInRunTest, AGuestThatJoinsAFinishedSegmentNeedsAReadingOfItsOwn) {
-  number = 2;
+  host_number = 2;
   const GuestSeats later = std::exchange(guests, {});
   start_with_guests(2, 500);
   air(0);

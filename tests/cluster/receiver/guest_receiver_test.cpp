@@ -34,10 +34,11 @@ struct TwoHosts : SmallRun {
 class GuestReceiverTest : public testing::Test {
  protected:
   GuestReceiverTest() {
-    for (std::uint32_t row = 0; row < shape.seating.rows; ++row) seating.set_own_places(row, kSeats);
+    for (std::uint32_t row = 0; row < shape.seating.rows; ++row)
+      seating.set_own_places(row, kSeats);
     for (int i = 0; i < 2; ++i) homes.emplace_back(memory.emplace_back(kTableBytes), run.settings);
-    home.emplace(run.settings, PhoneShare{run.settings.assignment()}, rings.emplace_back(ring_memory),
-                 homes[0], 1, nullptr, clocks());
+    home.emplace(run.settings, PhoneShare{run.settings.assignment()},
+                 rings.emplace_back(ring_memory), homes[0], 1, nullptr, clocks());
     for (std::uint32_t i = 0; i < kGuestReceivers; ++i) {
       tables.emplace_back(memory.emplace_back(kTableBytes), run.scenario, shape.seating.columns());
       guests.emplace_back(run.settings, PhoneShare{run.settings.assignment(), 0, 1 + i},
@@ -55,7 +56,8 @@ class GuestReceiverTest : public testing::Test {
 
   void air(std::uint32_t segment, std::uint32_t slots = SmallRun::kBudget) {
     const EncodedSegment block = run.encode(segment);
-    for (std::uint32_t slot = 0; slot < slots; ++slot) writer.write(segment, slot, block.packet(slot));
+    for (std::uint32_t slot = 0; slot < slots; ++slot)
+      writer.write(segment, slot, block.packet(slot));
     writer.close(segment);
   }
 
@@ -95,7 +97,8 @@ class GuestReceiverTest : public testing::Test {
 
   std::uint32_t own_begun() const {
     std::uint32_t count = 0;
-    for (std::uint32_t seat = 0; seat < kSeats; ++seat) count += homes[0].was_begun(0, seat) ? 1 : 0;
+    for (std::uint32_t seat = 0; seat < kSeats; ++seat)
+      count += homes[0].was_begun(0, seat) ? 1 : 0;
     return count;
   }
 

@@ -110,7 +110,8 @@ void ReceiverPool::note_refusal(std::uint32_t receiver, const std::string& reaso
     }
     return;
   }
-  const std::string refusal = fmt::format("receiver {} of {}: {}", receiver + 1, own_count_, reason);
+  const std::string refusal =
+      fmt::format("receiver {} of {}: {}", receiver + 1, own_count_, reason);
   if (std::exchange(refusal_, refusal) != refusal) spdlog::error("{}", refusal);
   next_start_ = now + kRetryAfterRefusal;
 }
@@ -132,8 +133,8 @@ void ReceiverPool::check_ready(Instant now) {
 void ReceiverPool::measure_start() {
   Duration total{};
   for (const ReceiverProcess& receiver : own()) total += receiver.cpu_time();
-  most_to_restart_ = host::most_to_restart(starter_.cost(total / own_count_),
-                                           settings_.scenario, this_machine().cores);
+  most_to_restart_ = host::most_to_restart(starter_.cost(total / own_count_), settings_.scenario,
+                                           this_machine().cores);
 }
 
 void ReceiverPool::check_holds(Instant now, std::optional<Duration> time) {

@@ -42,8 +42,8 @@ Starter::Starter(const RunSettings& settings, std::uint32_t host, Path log, std:
       table_memory_(
           make_shared_memory("layercast-tables", table_bytes_ * settings.receivers_per_host)),
       table_mapping_(table_memory_, Mapping::Access::kReadWrite),
-      roster_memory_(
-          make_shared_memory("layercast-roster", Roster::bytes_for(first_guest_receiver_ + seating.guest_receivers))),
+      roster_memory_(make_shared_memory(
+          "layercast-roster", Roster::bytes_for(first_guest_receiver_ + seating.guest_receivers))),
       roster_mapping_(roster_memory_, Mapping::Access::kReadWrite),
       lanes_(make_lanes(settings.receivers_per_host)),
       guest_table_bytes_(ResultTable::bytes_for(settings.scenario, seating.columns())) {
@@ -84,10 +84,11 @@ void Starter::start(std::span<const std::uint32_t> receivers) {
                               .lanes = lanes_.get(),
                               .waves = waves_,
                               .guest_tables = guest_table_memory_.get()};
-  Launch launch{.program = program_,
-                .arguments = invocation.arguments(),
-                .log = log_,
-                .shared = {invocation.ring, invocation.tables, invocation.roster, invocation.lanes}};
+  Launch launch{
+      .program = program_,
+      .arguments = invocation.arguments(),
+      .log = log_,
+      .shared = {invocation.ring, invocation.tables, invocation.roster, invocation.lanes}};
   if (guest_table_memory_) launch.shared.push_back(invocation.guest_tables);
   process_.emplace(launch);
 }

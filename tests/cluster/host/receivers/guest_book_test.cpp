@@ -70,12 +70,13 @@ TEST_F(GuestBookTest, ASegmentHasTheGuestsOfItsOpeningAndAllThatCameAfterEachInI
       } else if (kind > 1) {
         const std::uint32_t home = 1 + random.below(3);
         const std::uint32_t begin = random.below(assignment.seats(home));
-        const SeatStretch stretch{home,
-                                  {begin, begin + 1 + random.below(assignment.seats(home) - begin)}};
+        const SeatStretch stretch{
+            home, {begin, begin + 1 + random.below(assignment.seats(home) - begin)}};
         kind == 2 ? wanted.add(stretch) : wanted.remove(stretch);
 
         std::map<std::uint32_t, std::vector<std::uint32_t>> before;
-        for (std::uint32_t open = unsealed; open < unpublished; ++open) before[open] = list_of(open);
+        for (std::uint32_t open = unsealed; open < unpublished; ++open)
+          before[open] = list_of(open);
         const std::uint32_t edition = seating->edition();
         book->seat(assignment.seats(0), wanted, {.first_unpublished = unpublished});
         ASSERT_NE(seating->edition(), edition);
