@@ -1,4 +1,5 @@
 // Stand-ins' messages on the real links, between reporters and collectors.
+#include "cluster/collector/catalogue.h"
 #include "cluster/collector/fixtures.h"
 #include "cluster/standins/stand_in.h"
 #include "os/random_id.h"
