@@ -34,8 +34,7 @@ The false refusal that we did meet came from elsewhere, in a generated clip unde
 
 ## What it cannot see
 
-FFV1, a lossless codec for archives, is left out. From its version 3 on, a frame ends in the lengths of its slices, so other bytes spoil a whole one too.
-A cut frame of FFV1 can therefore still pass in ASF, or after a copy ([Z801](Z801-cut-frame-of-ffv1.md)). The decoders of AV1, MPEG-2, MPEG-4 and ProRes reported each cut by themselves.
+FFV1 was left out at first ([Z801](Z801-cut-frame-of-ffv1.md)). The decoders of AV1, MPEG-2, MPEG-4 and ProRes reported each cut by themselves.
 
 ## Cost
 

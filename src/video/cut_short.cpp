@@ -96,7 +96,9 @@ void refuse_cut_container(const VideoTrack& track) {
 // These decoders make up the rest of a frame in silence. They then read on past the frame's end, so
 // other bytes there change the picture, which they never do to a whole one.
 void refuse_cut_frame(const VideoTrack& track, const Path& last_piece) {
-  constexpr std::array kInAvi{"vp8", "vp9", "theora", "mjpeg"};
+  constexpr std::array kInAvi{"vp8", "vp9", "theora", "mjpeg", "ffv1"};
+  // Such a frame of FFV1 ends in the lengths of its slices, which its decoder checks.
+  if (track.codec == "ffv1" && track.has_global_header) return;
   const bool is_bare = track.codec == "h264" || track.codec == "hevc";
   if (!is_bare && std::ranges::count(kInAvi, track.codec) == 0) return;
   const std::string suffix = is_bare ? track.codec : "avi";
@@ -108,7 +110,8 @@ void refuse_cut_frame(const VideoTrack& track, const Path& last_piece) {
   // An AVI holds only times that are whole frames apart.
   run_ffmpeg(track.file, {"-r", "25", "-i", ffmpeg_url(last_piece), "-c", "copy", "-bsf:v", filter,
                           ffmpeg_url(plain)});
-  const std::string more(64, '\xA5');
+  // In RGB, FFV1 shows a line only once it has had bytes for all of it.
+  const std::string more(track.codec == "ffv1" ? 1 << 16 : 64, '\xA5');
   if (const std::optional<std::string> bytes =
           is_bare ? read_file(plain) + more : with_longer_last_frame(probe_video(plain), more)) {
     write_file(longer, *bytes);

@@ -138,7 +138,8 @@ nlohmann::json ask_ffprobe(const Path& file, const std::string& entries,
 VideoTrack probe_video(const Path& file) {
   nlohmann::json found =
       ask_ffprobe(file,
-                  "stream=id,codec_name,color_space,width,height,sample_aspect_ratio,r_frame_rate,"
+                  "stream=id,extradata_size,"
+                  "codec_name,color_space,width,height,sample_aspect_ratio,r_frame_rate,"
                   "avg_frame_rate:stream_side_data=rotation,displaymatrix:"
                   "packet=pts_time,dts_time,pos,size,flags");
   const nlohmann::json format = found["format"];
@@ -156,6 +157,7 @@ VideoTrack probe_video(const Path& file) {
     track.packet_id = std::stoi(stream.value("id", "0"), nullptr, 16);
   track.has_square_pixels = track.width == stream.value("width", 0U);
   track.names_colour_matrix = stream.value("color_space", "unknown") != "unknown";
+  track.has_global_header = stream.value("extradata_size", 0) > 0;
   track.file_start_s = to_number<double>(format.value("start_time", "")).value_or(0);
   for (const nlohmann::json& more : stream.value("side_data_list", nlohmann::json::array())) {
     track.degrees = more.value("rotation", track.degrees);

@@ -37,6 +37,7 @@ struct VideoTrack {
   bool is_flipped = false;  // Top to bottom, before it is turned.
   bool has_square_pixels = true;
   bool names_colour_matrix = false;
+  bool has_global_header = false;  // The codec's settings, apart from its frames.
   // When the file begins, on its frames' clock. Its sound may come before its first frame.
   double file_start_s = 0;
   // In the order of decoding. There is at least one.

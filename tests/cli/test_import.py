@@ -254,8 +254,10 @@ FRAGMENTS = "-movflags frag_every_frame+empty_moov"
         ("a.avi", "mjpeg", True),
         ("a.avi", "libtheora", True),
         ("a.nut", f"{HEVC} -bf 0", True),
+        ("a.nut", "ffv1 -level 1", True),
+        ("a.nut", "ffv1 -level 1 -coder 1", True),
     ],
-    ids=["fragments", "avi", "vp9", "vp8", "mjpeg", "theora", "hevc"],
+    ids=["fragments", "avi", "vp9", "vp8", "mjpeg", "theora", "hevc", "ffv1", "ffv1-range"],
 )
 def test_a_file_that_ends_inside_a_frame_is_refused(
     layercast: Program, tmp_path: Path, name: str, codec: str, is_copied: bool
