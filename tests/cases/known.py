@@ -1,12 +1,9 @@
 """The bugs that are open. Their tests are expected to fail."""
 
 OPEN = {
-    "Z502",
-    "Z503",
     "Y17",
     "Z402",
     "Z600",
-    "Z801",
     "V478",
     "V455",
     "V357",
@@ -69,6 +66,8 @@ FOUND_AGAIN = {
     "H15": "P6",
     "H18": "P10",
     "L77": "J255",
+    "Z502b": "Z502",
+    "Z503b": "Z503",
 }
 
 

@@ -95,6 +95,8 @@ def test_harmless_headings_are_not_refused() -> None:
     for other, cells, heading in (
         ("Note", "xx", "SINR (dB) - 800 MHz"),
         ("Note", "xx", "SINR (dB, -20 to 30)"),
+        ("Note", "xx", "SINR [dB] (-23..40), 2.6 GHz"),
+        ("Ticket band", "AB", "SINR"),
         ("Location provider", ("network", "gps"), "SINR"),
         ("Price band", "AB", "SINR"),
         ("Neighbour PCI", ("101", "102"), "SINR"),
@@ -103,6 +105,10 @@ def test_harmless_headings_are_not_refused() -> None:
         rows = (f"{cells[at % 9 > 0]},{db}" for at, db in enumerate(SINR))
         got = seats([f'{other},"{heading}"', *rows], column=f'"{heading}"')
         reads(f"{other}, {heading}", got, SINR)
+    for heading in "SINR (dB) - 20", "SINR (dB, 0 to 127)", "SINR (0.5 dB) - 800 MHz":
+        refuses(
+            heading, seats([f'"{heading}"', *map(str, SINR)], column=f'"{heading}"'), "plain dB"
+        )
     sum_up()
 
 
@@ -125,6 +131,8 @@ def test_networks_and_cells_are_not_pooled() -> None:
         ("Opérateur", carriers, "in blocks"),
         ("运营商", carriers, "in turn"),
         ("SIM", carriers, "as they come"),
+        ("SIM slot", ("0", "1"), "in blocks"),
+        ("eNodeB", ("70211", "70388"), "in blocks"),
         ("modem", ("0", "1"), "in turn"),
         ("MCC-MNC", ("26201", "26202"), "in blocks"),
         ("PCI", ("17", "301", "44"), "as they come"),

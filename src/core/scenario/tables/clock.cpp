@@ -63,7 +63,7 @@ class ClockColumn {
     for (double& value : times_.values) value /= interval_;
     make_ticks();
     clock_.pause = std::max(usual_pause(ticks_), 1.0);
-    if (gives_lengths_ && !are_whole_ && has_packets_) find_late_rows();
+    if (gives_lengths_ && has_packets_) find_late_rows();
     if (ticks_.size() < 2) return std::nullopt;
     if (are_whole_ || (is_numbered() && !(clock_.counts && !clock_.is_time))) {
       settle_silences(are_whole_ && options_.sent ? 0 : turn);
@@ -380,39 +380,30 @@ class ClockColumn {
     return true;
   }
 
-  // A packet was sent before those with higher numbers arrived. If its time is far after theirs, it
-  // is late or the clock was set back. It is late if it is listed after them, or if their times
-  // follow on from those before it.
+  // A packet was sent before those with higher numbers arrived, and when those before it were due.
   void find_late_rows() {
     const double most = kLongestPauseMs / options_.interval_ms + clock_.pause;
     const std::span times = std::span(times_.values).subspan(earlier_.size());
-    std::vector<std::size_t> order;
+    std::vector<Tick> arrivals;
     for (std::size_t row = 0; row < rows_.size(); ++row) {
-      if (!rows_[row].is_lost && !std::isnan(times[row])) order.push_back(row);
+      if (!rows_[row].is_lost && !std::isnan(times[row] + clock_.places[row]))
+        arrivals.push_back({times[row], clock_.places[row], clock_.places[row], row});
     }
-    const auto place = [&](std::size_t row) { return rows_[row].place; };
-    std::ranges::stable_sort(order, {}, place);
-    const auto is_copy = [&](auto one, auto next) {
-      return !options_.replies.value_or(false) && place(one) == place(next);
+    std::ranges::stable_sort(arrivals, {}, &Tick::place);
+    const auto is_copy = [&](const Tick& one, const Tick& next) {
+      return options_.replies != true && one.place == next.place;
     };
-    order.erase(std::unique(order.begin(), order.end(), is_copy), order.end());
-    // The earliest row at a higher place. It takes two, since one may be a stray.
-    std::vector next(order.size(), std::pair<double, std::size_t>(INFINITY, -1));
-    for (std::size_t at = order.size(); at-- > 2;) {
-      const auto [one, other] = std::minmax(order[at - 1], order[at]);
-      next[at - 2] = std::min(next[at - 1], {std::max(times[one], times[other]), other});
+    arrivals.erase(std::unique(arrivals.begin(), arrivals.end(), is_copy), arrivals.end());
+    clock_.late = find_held_rows(arrivals, most);
+    clock_.delays = passing_lags(arrivals, rows_.size());
+    for (const Tick& own : arrivals) {
+      // It takes two that are listed before it, since one may be a stray.
+      const auto one = std::ranges::upper_bound(ticks_, own.place, {}, &Tick::last_place);
+      if (ticks_.end() - one > 1 && row_at(one[1].row) < own.row && !are_whole_ &&
+          own.time > times_.values[one[1].row] + most)
+        clock_.late.push_back(own.row);
     }
-    double before = INFINITY;
-    for (std::size_t at = 0; at < order.size(); ++at) {
-      const auto [sent_by, overtaker] = next[at];
-      if (times[order[at]] > sent_by + most &&
-          (overtaker < order[at] || before < sent_by + most / 2)) {
-        clock_.late.push_back(order[at]);
-        times[order[at]] = NAN;
-      } else {
-        before = times[order[at]];
-      }
-    }
+    for (const std::size_t row : clock_.late) times[row] = NAN;
     make_ticks();
   }
 
@@ -450,12 +441,6 @@ class ClockColumn {
     add_places(added);
     if (!gives_lengths_ || ticks_.size() < 2) return;
     const Waits waits = find_waits(ticks_, options_.interval_ms);
-    for (std::size_t at = 1; steady_step && has_packets_ && at < ticks_.size(); ++at) {
-      const double silence = gap_before(ticks_, at) - places_before(ticks_, at) - waits.blur;
-      if (silence * options_.interval_ms > kLongestPauseMs &&
-          !is_vouched_for(table_, column_, options_))
-        refuse("shows packets that were held too long. Flag them as lost", row_at(ticks_[at].row));
-    }
     if (steady_step && !waits.has_slow_spell) {
       if (std::abs(*steady_step - 1) > kSameRate) clock_.steps = {{0, *steady_step}};
       return;
@@ -602,6 +587,7 @@ std::optional<RowClock> best_clock(const Table& table, std::span<const PlacedRow
     return std::tuple(lacks_rows, clock.late.size(), clock.is_time, -clock.pause);
   };
   std::optional<RowClock> best;
+  std::vector<std::size_t> queued;  // A sender's own pace would show in both of two times.
   std::vector<std::size_t> columns = table.unread;
   for (const auto& [name, value] : options.where) {
     const std::optional<std::size_t> column = table.find(name);
@@ -622,9 +608,16 @@ std::optional<RowClock> best_clock(const Table& table, std::span<const PlacedRow
     // Numbers that have gaps of their own need no second count.
     const bool is_second_count = options.format == TraceFormat::kReceivedSeq && clock &&
                                  clock->counts && !clock->is_time && end > rows.size();
-    if (clock && !is_second_count && (!best || weight(*clock) > weight(*best)))
-      best = std::move(clock);
+    if (!clock || is_second_count) continue;
+    for (std::size_t row = 0; best && row < std::min(best->delays.size(), clock->delays.size());
+         ++row) {
+      const double wait = std::abs(best->delays[row] - clock->delays[row]) + 1;
+      if (wait > kLongestPauseMs / options.interval_ms + std::max(best->pause, clock->pause))
+        queued.push_back(row);
+    }
+    if (!best || weight(*clock) > weight(*best)) best = std::move(clock);
   }
+  if (best) best->late.insert(best->late.end(), queued.begin(), queued.end());
   return best;
 }
 
@@ -642,6 +635,7 @@ void take_lengths_from_a_time(const Table& table, std::span<const PlacedRow> row
   options.skips.reset();
   if (auto time = best_clock(table, whole, end + added + before.back(), options, 0, true)) {
     numbers.steps = std::move(time->steps);
+    numbers.late = std::move(time->late);
     numbers.skipped.insert(numbers.skipped.end(), time->skipped.begin(), time->skipped.end());
   }
 }

@@ -34,6 +34,7 @@ struct RowClock {
   double pause = 1;      // The rows that it cannot tell apart.
   std::vector<SkippedRows> skipped;
   std::vector<std::size_t> late;  // The rows that came too late to be of use.
+  std::vector<double> delays;     // Each row's lag, as far as that came and went.
   Stretch stretch;
   // From each of these rows on, a place lasts so many intervals. It lasts one before and after.
   std::vector<std::pair<std::size_t, double>> steps;

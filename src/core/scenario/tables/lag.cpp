@@ -16,9 +16,7 @@ constexpr double kStretch = 128;  // Places, within which a steady sender meets 
 constexpr double kDriftOfClocks = 0.0005, kDoubtOfAStep = 0.005;
 
 double span_of(Ticks ticks) { return ticks.back().last_place - ticks.front().place; }
-double sum_of(const std::vector<double>& values) {
-  return std::accumulate(values.begin(), values.end(), 0.0);
-}
+double lag_of(const Tick& tick) { return tick.time - tick.place; }
 
 // Where no place lies between two ticks. The shortest first.
 std::vector<double> sorted_gaps(Ticks ticks) {
@@ -285,6 +283,38 @@ Waits find_waits(Ticks ticks, double interval_ms) {
     jump = 0;
   }
   return waits;
+}
+
+std::vector<std::size_t> find_held_rows(Ticks ticks, double most) {
+  constexpr double kSlowestBurst = 4;  // Places for each interval that it makes up for.
+  std::vector<std::size_t> held, open;
+  const auto rise = [&](std::size_t from, auto to) {
+    return lag_of(ticks[to]) - lag_of(ticks[from]);
+  };
+  for (std::size_t at = 1; at < ticks.size(); ++at) {
+    for (; !open.empty() && rise(open.back(), at) < most / 2; open.pop_back()) {
+      const std::size_t from = open.back();
+      const bool is_slow =
+          ticks[at].place - ticks[from].place > kSlowestBurst * rise(from, from + 1);
+      for (std::size_t one = from; one < at && !(is_slow && gap_before(ticks, at) >= 0); ++one) {
+        if (rise(from, one) > most - 1) held.push_back(ticks[one].row);
+      }
+    }
+    if (rise(at - 1, at) > most) open.push_back(at - 1);
+  }
+  return held;
+}
+
+std::vector<double> passing_lags(Ticks ticks, std::size_t rows) {
+  std::vector<double> lags(rows, NAN);
+  double after = INFINITY, before = INFINITY;
+  for (std::size_t at = ticks.size(); at-- > 0;)
+    lags[ticks[at].row] = after = std::min(after, lag_of(ticks[at]));
+  for (const Tick& tick : ticks) {
+    before = std::min(before, lag_of(tick));
+    lags[tick.row] = lag_of(tick) - std::max(before, lags[tick.row]);
+  }
+  return lags;
 }
 
 std::vector<RateChange> find_rate_changes(Ticks ticks, const Waits& waits) {

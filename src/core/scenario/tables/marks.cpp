@@ -112,8 +112,9 @@ void refuse_marks(const Table& table, std::size_t column, std::span<const std::u
   if (mentions(in_words(heading), kHarmless) && table.tally(column, 2).size() <= 2) return;
   std::vector<double> numbers;
   std::map<std::string, std::size_t> kinds;
-  for (std::size_t row = 0; row < table.rows.size(); ++row) {
-    const std::string_view cell = table.cell(row, column);
+  std::vector<std::string_view> cells;
+  for (const Table::Row& row : table.rows) {
+    const std::string_view cell = cells.emplace_back(table.cell(row, column));
     if (const double number = number_in(cell); std::isfinite(number)) {
       numbers.push_back(number);
     } else {
@@ -122,9 +123,10 @@ void refuse_marks(const Table& table, std::size_t column, std::span<const std::u
   }
   std::ranges::sort(numbers);
   std::size_t lowest = 0, highest = 0;
-  // A walker who stands still has a speed of 0, and a packed time falls far at midnight.
-  const bool is_clock = is_named_as_time(table, column) && table.rises(column) &&
-                        rows_without_a_time(table, column) <= 1;
+  // A walker who stands still has a speed of 0, and a time of day falls far at midnight.
+  const bool is_clock = is_named_as_time(table, column) &&
+                        ((table.rises(column) && rows_without_a_time(table, column) <= 1) ||
+                         std::ranges::is_sorted(read_times(cells, false).values));
   if (!numbers.empty() && !is_clock &&
       (numbers.front() < 0 || !mentions(heading, "speed|veloc|dist|odom"))) {
     lowest = count_of_outliers(numbers.begin(), numbers.end());

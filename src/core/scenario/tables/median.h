@@ -1,9 +1,12 @@
 #pragma once
 
 #include <algorithm>
+#include <numeric>
 #include <vector>
 
 namespace layercast::inline scenario {
+
+inline double sum_of(const std::vector<double>& all) { return std::reduce(all.begin(), all.end()); }
 
 // The lower of the middle two, or the same at another share of them. 0 of none.
 inline double median(std::vector<double> values, double share = 0.5) {

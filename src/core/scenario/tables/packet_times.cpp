@@ -95,8 +95,7 @@ void stretch_to_clock(const Table& table, const RowClock& clock, TraceFile& trac
     step = next_step;
   }
   lengths.resize(trace.lost.size(), step);
-  double intervals = 0;
-  for (const double length : lengths) intervals += length;
+  const double intervals = std::accumulate(lengths.begin(), lengths.end(), 0.0);
   // No coarser than the interval, or than the mean packet.
   const double rate = std::max(1.0, lengths.size() / std::max(intervals, 1.0));
   EvenReplay replay(table);

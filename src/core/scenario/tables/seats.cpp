@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <regex>
 
 #include "core/scenario/tables/clock.h"
 #include "core/scenario/tables/left_out.h"
@@ -45,17 +46,20 @@ bool is_called_linear(const Table& table) {
 }
 
 // Simulators write ratios, and modems write steps from some floor. So beside the unit, no number
-// may stand but one with a unit of its own.
+// may stand but one with a unit of its own, or a range from below 0.
 void refuse_other_units(const Table& table, std::size_t column) {
   constexpr auto kOther = R"(\b(lin(ear)?|dbm|index|idx|code|[cd]db)\b|%)";
   constexpr auto kScaled =
       R"(\b(steps|tenths|half|biased|shifted|scaled|q\d+)\b|offset|\D (x|×|\*) ?\d+\b|\d ?\*)"
       R"(|(nr|db)\W*(([+*/]|×|- |− |plus|minus) ?\d|(-|−)\d\d)|nr (index|idx|code))"
-      R"(|[(\[][^)\]]*(\d[^)\]]*db|db[^)\]]*\d(?![\d.,]* ?([kmg]hz|%|m\b))))";
+      R"(|[(\[][^)\]]*(\d[^)\]]*db|db[^)\]]*\d))";
+  static const std::regex harmless(
+      R"(\d[\d.,]{0,9} ?([kmg]hz|%|m\b)|(-|−)\d\d? ?(to|\.\.+|…) ?\+?\d\d\b)");
   constexpr auto kShifted = R"(nr\b[^,;\n]{0,24}(offset|\b(raw|value|index|db)\W* [-+*/] \d))";
   const std::string label = table.label(column);
   const bool names_db = mentions(label, R"(\bdb\b)");
-  if (!mentions(label, kScaled) && !mentions(table.remarks, kShifted) &&
+  if (!mentions(std::regex_replace(lower_case(label.substr(0, 4096)), harmless, "_"), kScaled) &&
+      !mentions(table.remarks, kShifted) &&
       (names_db || !(mentions(label, kOther) || is_called_linear(table))))
     return;
   table.refuse(table.describe(column) +
@@ -67,12 +71,13 @@ void refuse_other_units(const Table& table, std::size_t column) {
 bool names_sources(const Table& table, std::size_t column, std::size_t other) {
   constexpr auto kSource =
       R"((op(e|é)ra[td]\w*|betreiber|anbieter|provider|carrier|plmn|mnc|network|netz|cell|zelle)"
-      R"(|\b(pci|e?ci|cid|[eg]nb|band|rat|tech\w*|b?ssid)|arfcn)\W*(name|id|code|type|mode)?\W*$)";
+      R"(|node ?b|\b(pci|e?ci|cid|[eg]nb|sim( slot)?|band|rat|tech\w*|b?ssid)|arfcn)\W*(name|id|code|type|mode)?\W*$)";
   constexpr std::size_t kMostSources = 500, kMostTurns = 8, kFewRows = 5;
   const auto counts = table.tally(other, kMostSources);
   std::size_t most = 0, quantities = 0;
+  std::map<double, std::size_t> by_value;  // 101 is 101.0.
   for (const auto& [cell, count] : counts) {
-    most = std::max(most, count);
+    most = std::max(most, std::isnan(value_of(cell)) ? count : by_value[value_of(cell)] += count);
     quantities += mentions(cell, R"(^(\w{1,4}[-_ ])?(si?nr|cinr)([-_ (]+db\)?)?$)");
   }
   if (counts.size() < 2 || counts.size() > kMostSources) return false;
@@ -80,6 +85,7 @@ bool names_sources(const Table& table, std::size_t column, std::size_t other) {
   // A walk may stray into the next cell for a moment.
   const std::size_t rows = table.rows.size();
   if (rows - most < std::max(kFewRows, rows / 50)) return false;
+  if (mentions(table.label(other), "locat|gps|gnss|price|ticket|neighbo|\\bnbr")) return false;
   if (mentions(table.label(other), kSource)) return true;
   const auto time =
       std::ranges::find_if(table.unread, [&](auto at) { return is_named_as_time(table, at); });

@@ -1,5 +1,4 @@
 #include <array>
-#include <numeric>
 #include <regex>
 
 #include "core/coding/plan.h"
@@ -43,8 +42,6 @@ static void refuse_other_units(const Table& table, std::size_t column) {
   if (is_other)
     table.refuse("a title or heading gives kB or another unit; sizes are each layer's own bytes");
 }
-
-static double sum_of(const std::vector<double>& all) { return std::reduce(all.begin(), all.end()); }
 
 // No list of words finds every unit, but sizes in thousands make a video of a few kbit/s. Such a
 // table must say "bytes", if it has any words of its own. Letters of a unit raise the bar.

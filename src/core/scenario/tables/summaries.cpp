@@ -45,7 +45,7 @@ std::optional<std::size_t> name_after_numbers(const Table& table, std::size_t co
 bool is_statistic(const std::string& number, std::vector<double> values) {
   if (values.size() <= kLastRows) return false;
   const auto count = static_cast<double>(values.size());
-  const double mean = std::reduce(values.begin(), values.end()) / count;
+  const double mean = sum_of(values) / count;
   double squares = 0;
   for (const double value : values) squares += (value - mean) * (value - mean);
   const auto [least, most] = std::ranges::minmax(values);

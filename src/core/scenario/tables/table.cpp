@@ -361,10 +361,6 @@ bool Table::may_hide_headings() const {
   return false;
 }
 
-std::string_view Table::cell(std::size_t row, std::size_t column, std::size_t most) const {
-  return cell(rows[row], column, most);
-}
-
 std::string_view Table::cell(const Row& row, std::size_t column, std::size_t most) const {
   if (column >= row.cells) return {};
   const std::uint32_t* start = &starts_[row.begin + column];

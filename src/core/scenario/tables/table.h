@@ -49,7 +49,9 @@ struct Table {
   // take part only if asked.
   void flatten(bool with_all_empty_cells);
 
-  std::string_view cell(std::size_t row, std::size_t column, std::size_t most = 1) const;
+  std::string_view cell(std::size_t row, std::size_t column, std::size_t most = 1) const {
+    return cell(rows[row], column, most);
+  }
   std::string_view cell(const Row& row, std::size_t column, std::size_t most = 1) const;
   std::int64_t whole(std::size_t row, std::size_t column, bool may_be_negative = false) const;
   std::vector<double> numbers(std::size_t column) const;  // By value_of().
