@@ -88,7 +88,8 @@ void measure(const Options& options) {
              to_seconds(timed.cpu) * 1e6, to_seconds(timed.drill) * 1e6);
   std::fflush(stdout);
 
-  void* shared = mmap(nullptr, sizeof(Work), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  void* shared =
+      mmap(nullptr, sizeof(Work), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   ensure(shared != MAP_FAILED);
   Work& work = *new (shared) Work();
   const EncodedSegment segment(plans.for_the_crowd,

@@ -215,16 +215,18 @@ class RunCommand : public Command {
     std::vector<ClusterMachine> machines = machines_of(nodes);
     while (true) {
       if (!choice_.receivers_per_host && !force_) {
-        const std::uint32_t best =
-            best_receivers_per_host(draft.scenario, draft.hosts, receivers, machines, choice_.stand_ins);
+        const std::uint32_t best = best_receivers_per_host(draft.scenario, draft.hosts, receivers,
+                                                           machines, choice_.stand_ins);
         if (std::exchange(receivers, best) != best) {
           announce(fmt::format("So many receivers would hold each other up. Trying {}.", best));
           return std::nullopt;
         }
       }
-      const Dealing dealing = deal_phones(draft.scenario, draft.hosts, receivers, machines, choice_.stand_ins);
+      const Dealing dealing =
+          deal_phones(draft.scenario, draft.hosts, receivers, machines, choice_.stand_ins);
       if (dealing.phones_that_fit < draft.scenario.phones() && !force_) {
-        planner.emplace(smaller_crowd(draft.scenario, dealing.phones_that_fit, dealing, dealing.sure_share));
+        planner.emplace(
+            smaller_crowd(draft.scenario, dealing.phones_that_fit, dealing, dealing.sure_share));
         if (refuse_small_budget(*planner, scenario_.request(), json_))
           return ExitStatus::kBudgetTooSmall;
         draft = settings_for(*planner, layout, receivers);

@@ -275,7 +275,8 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
 
   const PhoneAssignment assignment{phones, hosts, receivers_per_host, dealing.deal};
   if (can_mend_timings || choice.when == StandIns::kAlways) dealing.rooms.resize(hosts);
-  if (can_mend_timings && choice.when == StandIns::kAuto) dealing.machines = numbers_of(hosts, machines);
+  if (can_mend_timings && choice.when == StandIns::kAuto)
+    dealing.machines = numbers_of(hosts, machines);
   std::optional<Shortage> outright;
   for (std::size_t index = 0; index < machines.size(); ++index) {
     const ClusterMachine& machine = machines[index];

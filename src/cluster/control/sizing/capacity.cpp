@@ -122,7 +122,8 @@ double plans_held_by_tower(const Scenario& scenario) {
 }
 
 Tenants with_guest_receivers(Tenants tenants, double cores) {
-  if (tenants.hosts > 0) tenants.guest_receivers = tenants.hosts * guest_receivers_for(cores / tenants.hosts);
+  if (tenants.hosts > 0)
+    tenants.guest_receivers = tenants.hosts * guest_receivers_for(cores / tenants.hosts);
   return tenants;
 }
 

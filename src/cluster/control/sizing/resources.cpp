@@ -18,8 +18,6 @@ Resources own_resources(const Path& data_directory) {
 }
 
 // They are the children of the host's main thread.
-std::uint32_t running_receivers() {
-  return own_children().value_or(std::vector<pid_t>()).size();
-}
+std::uint32_t running_receivers() { return own_children().value_or(std::vector<pid_t>()).size(); }
 
 }  // namespace layercast::inline control

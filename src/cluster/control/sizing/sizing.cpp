@@ -133,13 +133,13 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
   const double receivers =
       std::min<double>(1.0 * sizing.hosts * sizing.receivers_per_host, scenario.phones());
   Tenants all{.stores = kStores,
-                    .towers = kTowers,
-                    .collectors = kCollectors,
-                    .hosts = sizing.hosts,
-                    .streams = sizing.hosts,
-                    .receivers = static_cast<std::uint32_t>(receivers),
-                    .phones = scenario.phones(),
-                    .cores_for_restarts = for_restarts};
+              .towers = kTowers,
+              .collectors = kCollectors,
+              .hosts = sizing.hosts,
+              .streams = sizing.hosts,
+              .receivers = static_cast<std::uint32_t>(receivers),
+              .phones = scenario.phones(),
+              .cores_for_restarts = for_restarts};
   if (choice.stand_ins.when == StandIns::kAlways) {
     all = with_guest_receivers(all, for_hosts.cores);
     sizing.rooms.assign(sizing.hosts, room_of_a_host(machine.cores, scenario, costs, all));

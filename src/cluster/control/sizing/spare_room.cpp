@@ -15,8 +15,8 @@ HostRoom room_of_a_host(double cores, const Scenario& scenario, const Costs& cos
                         const Tenants& tenants) {
   const Load load = load_on(cores, scenario, costs, tenants);
   const double open = load.usable / kUsableShare;
-  const double waking = cores_to_wake(scenario, tenants.receivers + tenants.guest_receivers,
-                                      costs.receiver.block);
+  const double waking =
+      cores_to_wake(scenario, tenants.receivers + tenants.guest_receivers, costs.receiver.block);
   const double phones = std::max(0.0, open - waking) / std::max(costs.phone.cores, 1e-12);
   return {.phones = static_cast<std::uint32_t>(std::min(phones, 1e9) / tenants.hosts),
           .cores = open / tenants.hosts,
@@ -38,13 +38,14 @@ Survivors survivors_of(std::vector<double> rooms, const StandInChoice& choice) {
   const auto lost = std::clamp<std::int64_t>(share * all + 0.4, 1, all - 1);
   std::ranges::sort(rooms);
   // Each host rounds its offer down.
-  const double phones = std::transform_reduce(
-      rooms.begin(), rooms.end() - lost, 0.0, std::plus(),
-      [](double room) { return std::floor(StandInRules().fill * room); });
-  return {{fmt::format("with {} of its {} lost, the rest would have room for {:.0f} (see --survive)",
-                       lost, counted(rooms.size(), unit), phones),
-           fmt::format("more {}s or a lower --survive", unit)},
-          phones};
+  const double phones =
+      std::transform_reduce(rooms.begin(), rooms.end() - lost, 0.0, std::plus(),
+                            [](double room) { return std::floor(StandInRules().fill * room); });
+  return {
+      {fmt::format("with {} of its {} lost, the rest would have room for {:.0f} (see --survive)",
+                   lost, counted(rooms.size(), unit), phones),
+       fmt::format("more {}s or a lower --survive", unit)},
+      phones};
 }
 
 }  // namespace layercast::inline control
