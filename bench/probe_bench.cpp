@@ -17,6 +17,7 @@
 #include "cluster/receiver/cohorts.h"
 #include "cluster/standins/rules.h"
 #include "core/base/error.h"
+#include "core/phone/phone.h"
 #include "core/scenario/load.h"
 #include "core/scenario/source.h"
 #include "os/thread_usage.h"
