@@ -89,6 +89,14 @@ void measure(const Options& options) {
              to_seconds(timed.cpu) * 1e6, to_seconds(timed.drill) * 1e6);
   std::fflush(stdout);
 
+  // It has no seats, so it sheds nothing extra. One more host is elsewhere.
+  const std::uint32_t hosts = options.hosts;
+  RunSettings settings{.hosts = hosts + 1, .sharing = std::vector(hosts + 1, hosts)};
+  settings.scenario.groups.emplace_back();
+  settings.rooms.assign(
+      hosts + 1, {static_cast<std::uint32_t>(room / hosts), speed.cores / hosts, timed.drill});
+  SpeedProbe probe(settings, 0);
+
   void* shared =
       mmap(nullptr, sizeof(Work), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   ensure(shared != MAP_FAILED);
@@ -99,12 +107,6 @@ void measure(const Options& options) {
     if (fork() == 0) receive(scenario, segment, options.load * room / options.receivers, work);
   }
 
-  // It has no seats, so it sheds nothing extra. One more host is elsewhere.
-  const std::uint32_t hosts = options.hosts;
-  RunSettings settings{.hosts = hosts + 1, .sharing = std::vector(hosts + 1, hosts)};
-  settings.rooms.assign(
-      hosts + 1, {static_cast<std::uint32_t>(room / hosts), speed.cores / hosts, timed.drill});
-  SpeedProbe probe(settings, 0);
   std::vector<double> readings;
   std::vector<double> speeds;
   std::vector<double> errors;
