@@ -85,8 +85,8 @@ void measure(const Options& options) {
   const MachineSpeed speed = measure_speed(scenario, plans, {scenario.phones(), 1}, std::nullopt);
   const PhoneCost& timed = speed.costs.phone;
   const double room = speed.cores / timed.cores;
-  fmt::print("{:.2f} cores, {:.1f} µs a phone, {:.1f} µs a drill\n", speed.cores,
-             to_seconds(timed.cpu) * 1e6, to_seconds(timed.drill) * 1e6);
+  fmt::print("{:.2f} cores, {:.1f} µs a phone, {:.1f} µs a yardstick\n", speed.cores,
+             to_seconds(timed.cpu) * 1e6, to_seconds(timed.yardstick) * 1e6);
   std::fflush(stdout);
 
   // It has no seats, so it sheds nothing extra. One more host is elsewhere.
@@ -94,7 +94,7 @@ void measure(const Options& options) {
   RunSettings settings{.hosts = hosts + 1, .sharing = std::vector(hosts + 1, hosts)};
   settings.scenario.groups.emplace_back();
   settings.rooms.assign(
-      hosts + 1, {static_cast<std::uint32_t>(room / hosts), speed.cores / hosts, timed.drill});
+      hosts + 1, {static_cast<std::uint32_t>(room / hosts), speed.cores / hosts, timed.yardstick});
   SpeedProbe probe(settings, 0);
 
   void* shared =

@@ -117,10 +117,10 @@ class RunCommand : public Command {
     if (survive && !(*survive >= 0 && *survive < 1)) {
       throw BadInput("--survive must be a share of at least 0 and below 1, such as 0.1");
     }
-    if (survive > 0 && when == StandIns::kNever) {
+    if (survive > 0 && when == StandInUse::kNever) {
       throw BadInput("--survive needs stand-ins, so it does not go with --stand-ins never");
     }
-    if (survive > 0 && when == StandIns::kAuto && !cluster_) {
+    if (survive > 0 && when == StandInUse::kAuto && !cluster_) {
       throw BadInput("on one machine, --survive needs --stand-ins always");
     }
   }
@@ -327,7 +327,7 @@ class RunCommand : public Command {
   ScenarioOptions scenario_;
   Path out_;
   std::optional<Path> cluster_;
-  ProcessChoice choice_{.stand_ins = {StandIns::kAuto}};
+  ProcessChoice choice_{.stand_ins = {StandInUse::kAuto}};
   std::optional<std::uint32_t> min_hosts_;
   // Runs a load that sizing refuses, which gains up to the slack that sizing keeps. It is off,
   // because an overload is charged to the cell. Turn it on to find a machine's limit. See

@@ -11,7 +11,7 @@ namespace layercast::inline scenario {
 struct HostRoom {
   std::uint32_t phones = 0;  // In a frame's time, with its own.
   double cores = 0;          // Those that its receivers had for that. 0 if it is not to probe.
-  Duration drill{};          // What the probe's fixed work took then, if that is known.
+  Duration yardstick{};      // What the probe's fixed work took then, if that is known.
 
   bool operator==(const HostRoom&) const = default;
 };

@@ -343,7 +343,7 @@ std::vector<HostRoom> read_rooms(const Setting& list, std::uint32_t hosts) {
   if (!list) return rooms;
   for (const Setting& room : list.list(hosts)) {
     rooms.push_back({room["phones"].whole(0, kAny), room["cores"].number({0, kAny}),
-                     Duration(room["drill_ns"].whole(0, kAny))});
+                     Duration(room["yardstick_ns"].whole(0, kAny))});
   }
   if (rooms.size() != hosts) list.refuse("lacks some of the run's hosts");
   return rooms;
@@ -422,7 +422,7 @@ std::string serialize(const RunSettings& settings) {
   if (!settings.machines.empty()) document["machines"] = settings.machines;
   for (const HostRoom& room : settings.rooms) {
     document["rooms"].push_back(
-        {{"phones", room.phones}, {"cores", room.cores}, {"drill_ns", room.drill.count()}});
+        {{"phones", room.phones}, {"cores", room.cores}, {"yardstick_ns", room.yardstick.count()}});
   }
   if (settings.blank) document["blank"] = true;
   if (!settings.owner.empty()) document["owner"] = settings.owner;

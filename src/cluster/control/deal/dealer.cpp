@@ -214,7 +214,7 @@ void leave_spare_room(Dealing& dealing, std::span<const ClusterMachine> machines
     of_hosts.insert(of_hosts.end(), machine.hosts.size(), each);
   }
   const Survivors left =
-      survivors_of(choice.when == StandIns::kAlways ? of_hosts : of_machines, choice);
+      survivors_of(choice.when == StandInUse::kAlways ? of_hosts : of_machines, choice);
   if (left.phones < dealing.phones_that_fit) {
     static_cast<Shortage&>(dealing) = left;
     dealing.phones_that_fit = left.phones;
@@ -231,7 +231,7 @@ void leave_spare_room(Dealing& dealing, std::span<const ClusterMachine> machines
 
 Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t receivers_per_host,
                     std::span<const ClusterMachine> timed, const StandInChoice& choice) {
-  const bool can_mend_timings = choice.when != StandIns::kNever && has_hosts_apart(timed);
+  const bool can_mend_timings = choice.when != StandInUse::kNever && has_hosts_apart(timed);
   const std::vector<ClusterMachine> machines =
       can_mend_timings ? std::vector(timed.begin(), timed.end()) : without_luck(timed);
   Cards cards(hosts);
@@ -274,8 +274,8 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
   if (cards != Cards(hosts, 1)) dealing.deal = std::make_shared<const Deal>(std::move(cards));
 
   const PhoneAssignment assignment{phones, hosts, receivers_per_host, dealing.deal};
-  if (can_mend_timings || choice.when == StandIns::kAlways) dealing.rooms.resize(hosts);
-  if (can_mend_timings && choice.when == StandIns::kAuto)
+  if (can_mend_timings || choice.when == StandInUse::kAlways) dealing.rooms.resize(hosts);
+  if (can_mend_timings && choice.when == StandInUse::kAuto)
     dealing.machines = numbers_of(hosts, machines);
   std::optional<Shortage> outright;
   for (std::size_t index = 0; index < machines.size(); ++index) {

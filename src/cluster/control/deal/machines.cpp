@@ -64,7 +64,7 @@ MachineSpeed slowest_host_in(std::span<const ClusterMachine> machines) {
     own.cores *= machine.hosts.size() / machine.speed.cores;
     slowest.costs.phone = std::ranges::max(slowest.costs.phone, own, {}, &PhoneCost::cores);
   }
-  slowest.costs.phone.drill = {};
+  slowest.costs.phone.yardstick = {};
   return slowest;
 }
 

@@ -140,7 +140,7 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
               .receivers = static_cast<std::uint32_t>(receivers),
               .phones = scenario.phones(),
               .cores_for_restarts = for_restarts};
-  if (choice.stand_ins.when == StandIns::kAlways) {
+  if (choice.stand_ins.when == StandInUse::kAlways) {
     all = with_guest_receivers(all, for_hosts.cores);
     sizing.rooms.assign(sizing.hosts, room_of_a_host(machine.cores, scenario, costs, all));
     all.guests = sizing.hosts * std::min(sizing.rooms[0].phones, scenario.phones());

@@ -20,13 +20,13 @@ HostRoom room_of_a_host(double cores, const Scenario& scenario, const Costs& cos
   const double phones = std::max(0.0, open - waking) / std::max(costs.phone.cores, 1e-12);
   return {.phones = static_cast<std::uint32_t>(std::min(phones, 1e9) / tenants.hosts),
           .cores = open / tenants.hosts,
-          .drill = costs.phone.drill};
+          .yardstick = costs.phone.yardstick};
 }
 
 Survivors survivors_of(std::vector<double> rooms, const StandInChoice& choice) {
   constexpr double kUsualLoss = 0.1;
   std::erase(rooms, 0);
-  const char* unit = choice.when == StandIns::kAlways ? "host" : "machine";
+  const char* unit = choice.when == StandInUse::kAlways ? "host" : "machine";
   const double share = choice.survive.value_or(rooms.size() > 1 ? kUsualLoss : 0);
   if (share == 0) return {{}, HUGE_VAL};
   if (rooms.size() < 2) {

@@ -12,10 +12,10 @@
 namespace layercast::inline control {
 
 // Whether hosts play each other's phones. By default, only those that share no core do.
-enum class StandIns { kAuto, kAlways, kNever };
+enum class StandInUse { kAuto, kAlways, kNever };
 
 struct StandInChoice {
-  StandIns when = StandIns::kNever;
+  StandInUse when = StandInUse::kNever;
   // The share of the machines that may be lost, or of the hosts if those always stand in.
   std::optional<double> survive;
 };

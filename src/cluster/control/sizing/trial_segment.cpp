@@ -6,7 +6,7 @@
 #include <numeric>
 #include <utility>
 
-#include "cluster/host/speed/drill.h"
+#include "cluster/host/speed/yardstick.h"
 #include "cluster/receiver/lean_heap.h"
 #include "cluster/receiver/player.h"
 
@@ -25,18 +25,18 @@ struct TrialReceiver {
         player(settings, share, ring, table, {.usage = no_usage}) {}
 
   void play(std::uint32_t segment) {
-    constexpr std::uint32_t kCohortsToADrill = 8;
+    constexpr std::uint32_t kCohortsToAYardstick = 8;
     std::uint32_t cohorts = 0;
     for (Pass pass = player.begin(segment); !pass.is_over();) {
       player.play_cohort(pass);
-      if (++cohorts % kCohortsToADrill == 0 || pass.is_over()) time_the_drill();
+      if (++cohorts % kCohortsToAYardstick == 0 || pass.is_over()) time_the_yardstick();
     }
   }
 
-  void time_the_drill() {
+  void time_the_yardstick() {
     const Duration before = thread_cpu_time();
-    drills.push_back(drill.time());
-    drilling += thread_cpu_time() - before;
+    yardsticks.push_back(yardstick.time());
+    on_yardsticks += thread_cpu_time() - before;
   }
 
   PhoneShare share;
@@ -44,9 +44,9 @@ struct TrialReceiver {
   AlignedBytes results;
   ResultTable table;
   Player player;
-  Drill drill;
-  std::vector<Duration> drills;
-  Duration drilling{};
+  Yardstick yardstick;
+  std::vector<Duration> yardsticks;
+  Duration on_yardsticks{};
 };
 
 Duration time_phone(Phones& phones, std::uint32_t phone) {
@@ -126,14 +126,14 @@ PhoneCost time_segment(const Scenario& scenario, const EncodedSegment& segment,
   receivers[0].play(air.segment);
   for (std::future<void>& other : others) other.get();
   Duration cpu = process_cpu_time() - before;
-  std::vector<Duration> drills;
+  std::vector<Duration> yardsticks;
   for (const TrialReceiver& receiver : receivers) {
-    cpu -= receiver.drilling;
-    drills.insert(drills.end(), receiver.drills.begin(), receiver.drills.end());
+    cpu -= receiver.on_yardsticks;
+    yardsticks.insert(yardsticks.end(), receiver.yardsticks.begin(), receiver.yardsticks.end());
   }
   cpu /= phones;
   return {cpu, to_seconds(cpu) / to_seconds(scenario.times().frame_length()),
-          std::reduce(drills.begin(), drills.end()) / std::ssize(drills)};
+          std::reduce(yardsticks.begin(), yardsticks.end()) / std::ssize(yardsticks)};
 }
 
 Duration time_dearest_phone(const Scenario& scenario, const EncodedSegment& segment,

@@ -13,8 +13,8 @@ namespace layercast::inline control {
 // What the mean phone takes in one segment.
 struct PhoneCost {
   Duration cpu{};
-  double cores = 0;  // The same, as a share of a frame.
-  Duration drill{};  // What a Drill took between them, on average.
+  double cores = 0;      // The same, as a share of a frame.
+  Duration yardstick{};  // What a Yardstick took between them, on average.
 };
 
 struct TrialSize {

@@ -9,7 +9,7 @@ wire::NodeStatus::TrialResult::Speed message_of(const MachineSpeed& speed) {
   const Costs& costs = speed.costs;
   message.set_phone_cores(costs.phone.cores);
   message.set_phone_cpu_ns(costs.phone.cpu.count());
-  message.set_drill_ns(costs.phone.drill.count());
+  message.set_yardstick_ns(costs.phone.yardstick.count());
   message.set_dearest_phone_ns(costs.dearest_phone.count());
   message.set_dearest_lone_phone_ns(costs.dearest_lone_phone.count());
   message.set_receiver_block_ns(costs.receiver.block.count());
@@ -26,7 +26,7 @@ MachineSpeed speed_in(const wire::NodeStatus::TrialResult::Speed& message) {
   Costs costs;
   costs.phone.cores = message.phone_cores();
   costs.phone.cpu = Duration(message.phone_cpu_ns());
-  costs.phone.drill = Duration(message.drill_ns());
+  costs.phone.yardstick = Duration(message.yardstick_ns());
   costs.dearest_phone = Duration(message.dearest_phone_ns());
   costs.dearest_lone_phone = Duration(message.dearest_lone_phone_ns());
   costs.receiver.block = Duration(message.receiver_block_ns());

@@ -16,7 +16,7 @@ constexpr Duration kBetweenContests = 1s;
 // Hosts that share their cores would upset each other's contests. They take this for the result,
 // which a receiver wins against two busy processes.
 constexpr double kShareWonUntried = 0.1;
-// The drill is not a phone, so only this much of a gain is believed.
+// The yardstick is not a phone, so only this much of a gain is believed.
 constexpr double kMostSpeedUp = 1.25;
 // A slowdown shows late, so by then there is a backlog. A host that is too slow for its seats gives
 // up this much more than it lacks, to work that off.
@@ -31,13 +31,13 @@ SpeedGauge::SpeedGauge(const RunSettings& settings, std::uint32_t host)
       is_fixed_(room_.cores <= 0 ||
                 (shares_cores() && hosts_here_ + settings.left_out.size() >= settings.hosts)),
       open_cores_(room_.cores * hosts_here_) {
-  drills_.fill(room_.drill);
+  yardsticks_.fill(room_.yardstick);
 }
 
 void SpeedGauge::note(const MachineLook& look) {
   if (last_ && look.at - last_->at < kShortestLook) return;
-  std::shift_right(drills_.begin(), drills_.end(), 1);
-  drills_[0] = look.drill;
+  std::shift_right(yardsticks_.begin(), yardsticks_.end(), 1);
+  yardsticks_[0] = look.yardstick;
 
   open_cores_ = look.cores;
   if (last_ && last_->open && look.open) {
@@ -59,9 +59,9 @@ std::uint32_t SpeedGauge::phones() const {
   if (is_fixed_) return room_.phones;
   const double cores = std::max(open_cores_, cores_won_) / hosts_here_;
   double phones = room_.phones * std::min(1.0, cores / room_.cores);
-  if (const Duration drills = std::reduce(drills_.begin(), drills_.end());
-      room_.drill > Duration::zero() && drills > Duration::zero()) {
-    phones *= to_seconds(room_.drill * drills_.size()) / to_seconds(drills);
+  if (const Duration yardsticks = std::reduce(yardsticks_.begin(), yardsticks_.end());
+      room_.yardstick > Duration::zero() && yardsticks > Duration::zero()) {
+    phones *= to_seconds(room_.yardstick * yardsticks_.size()) / to_seconds(yardsticks);
   }
   phones -= kExtraShed * std::max(0.0, seats_ - phones);
   return static_cast<std::uint32_t>(std::clamp<double>(phones, 0, kMostSpeedUp * room_.phones));

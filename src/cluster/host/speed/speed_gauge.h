@@ -19,7 +19,7 @@ struct MachineLook {
   double cores = 1;  // As in Machine.
   // The time on the CPUs so far that was idle or went to hosts and receivers, if the kernel tells.
   std::optional<Duration> open;
-  Duration drill{};  // From Drill::time().
+  Duration yardstick{};  // From Yardstick::time().
 };
 
 class SpeedGauge {
@@ -49,7 +49,7 @@ class SpeedGauge {
   bool has_rivals_ = false;
   double cores_won_ = 0;
   std::optional<Instant> contested_at_;
-  std::array<Duration, 4> drills_{};  // The latest first.
+  std::array<Duration, 4> yardsticks_{};  // The latest first.
 };
 
 }  // namespace layercast::inline host

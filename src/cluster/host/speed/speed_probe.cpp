@@ -12,7 +12,7 @@
 namespace layercast::inline host {
 
 SpeedProbe::SpeedProbe(const RunSettings& settings, std::uint32_t host) : gauge_(settings, host) {
-  if (!gauge_.is_fixed()) drill_ = std::make_unique<Drill>();
+  if (!gauge_.is_fixed()) yardstick_ = std::make_unique<Yardstick>();
 }
 
 std::uint32_t SpeedProbe::measure() {
@@ -22,7 +22,7 @@ std::uint32_t SpeedProbe::measure() {
 
 void SpeedProbe::look() {
   const std::vector<int> cpus = own_cpus();
-  MachineLook look{.cores = cores_allowed(), .drill = drill_->time()};
+  MachineLook look{.cores = cores_allowed(), .yardstick = yardstick_->time()};
   look.at = BootClock::now();
   if (const std::optional<CpuTimes> times = cpu_times(cpus)) {
     // Other hosts' receivers are not this one's children, but all have a lowered priority.

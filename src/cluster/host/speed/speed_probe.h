@@ -5,8 +5,8 @@
 #include <future>
 #include <memory>
 
-#include "cluster/host/speed/drill.h"
 #include "cluster/host/speed/speed_gauge.h"
+#include "cluster/host/speed/yardstick.h"
 
 namespace layercast::inline host {
 
@@ -27,7 +27,7 @@ class SpeedProbe {
   void begin_contest(double cores);
 
   SpeedGauge gauge_;
-  std::unique_ptr<Drill> drill_;
+  std::unique_ptr<Yardstick> yardstick_;
   std::future<double> contest_;
 };
 

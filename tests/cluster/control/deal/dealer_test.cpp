@@ -245,7 +245,7 @@ TEST_F(Dealer, LeavesRoomOnlyWhereTheScenarioRestartsTheBackEnd) {
 }
 
 TEST_F(Dealer, ByDefaultOnlyHostsThatShareNoCoreStandIn) {
-  choice = {StandIns::kAuto};
+  choice = {StandInUse::kAuto};
   add_machines(1, 4, 20'000, 3);
   add_machines(1, 1, 20'000);
   machines[1].is_guessed = true;
@@ -261,18 +261,18 @@ TEST_F(Dealer, ByDefaultOnlyHostsThatShareNoCoreStandIn) {
   EXPECT_NEAR(dealing.rooms[1].phones, 39'000, 1000);
   EXPECT_NEAR(dealing.rooms[3].phones, 19'000, 1000);
 
-  choice = {StandIns::kAlways};
+  choice = {StandInUse::kAlways};
   deal(100);
   EXPECT_THAT(dealing.machines, testing::IsEmpty());
   EXPECT_EQ(dealing.rooms.size(), 4);
 
-  choice = {StandIns::kNever};
+  choice = {StandInUse::kNever};
   deal(100);
   EXPECT_THAT(dealing.rooms, testing::IsEmpty());
 }
 
 TEST_F(Dealer, AMachineThatCouldKeepNoTimeOffersNoRoom) {
-  choice = {StandIns::kAuto};
+  choice = {StandInUse::kAuto};
   add_machines(3, 1, 20'000);
   machines[1].speed.costs.dearest_phone = 2s;
   deal(3000);
@@ -281,7 +281,7 @@ TEST_F(Dealer, AMachineThatCouldKeepNoTimeOffersNoRoom) {
 }
 
 TEST_F(Dealer, WithStandInsAMachineThatWasTimedAsSlowIsNoFullerThanOthers) {
-  choice = {StandIns::kAuto};
+  choice = {StandInUse::kAuto};
   add_machines(48, 5, 30'000);
   for (std::uint32_t slow = 0; slow < 6; ++slow)
     machines[8 * slow].speed.costs.phone.cores *= 1.2 + 0.1 * slow;
@@ -292,7 +292,7 @@ TEST_F(Dealer, WithStandInsAMachineThatWasTimedAsSlowIsNoFullerThanOthers) {
 }
 
 TEST_F(Dealer, FromTenMachinesOnItFillsFourFifthsOfTheirRoom) {
-  choice = {StandIns::kAuto};
+  choice = {StandInUse::kAuto};
   add_machines(9, 4, 20'000);
   while (machines.size() < 120) {
     add_machines(1, 4, 20'000);
@@ -313,7 +313,7 @@ TEST_F(Dealer, AnAcceptedCrowdOutlivesAnyLossOfTheChosenShare) {
     while (machines.size() < count)
       add_machines(1, 1 + random.below(8), 10'000 + random.below(20'000), 1 + random.below(3));
     const std::uint32_t lost = 1 + random.below(count - 1);
-    choice = {StandIns::kAuto, 1.0 * lost / count};
+    choice = {StandInUse::kAuto, 1.0 * lost / count};
     deal(20'000'000);
     const std::uint32_t phones = 0.98 * dealing.phones_that_fit;
     const PhoneAssignment dealt = deal(phones);
@@ -335,7 +335,7 @@ TEST_F(Dealer, AnAcceptedCrowdOutlivesAnyLossOfTheChosenShare) {
 }
 
 TEST_F(Dealer, OfAFewMachinesOneMayBeLostAndAnotherTimedByLuck) {
-  choice = {StandIns::kAuto};
+  choice = {StandInUse::kAuto};
   add_machines(2, 1, 20'000);
   deal(100'000);
   EXPECT_NEAR(dealing.phones_that_fit / all_room(), 0.475, 0.001);
@@ -350,12 +350,12 @@ TEST_F(Dealer, OfAFewMachinesOneMayBeLostAndAnotherTimedByLuck) {
 
 TEST_F(Dealer, OneMachineCannotSurviveItsLossButItsHostsCan) {
   add_machines(1, 32, 20'000, 100);
-  choice = {StandIns::kAuto, 0.33};
+  choice = {StandInUse::kAuto, 0.33};
   deal(100);
   EXPECT_EQ(dealing.phones_that_fit, 0);
   EXPECT_THAT(dealing.remedy, testing::HasSubstr("--survive 0"));
 
-  choice.when = StandIns::kAlways;
+  choice.when = StandInUse::kAlways;
   deal(1'000'000);
   EXPECT_NEAR(dealing.phones_that_fit / all_room(), 0.95 * 0.67, 0.001);
   EXPECT_EQ(dealing.sure_share, kSureShare);

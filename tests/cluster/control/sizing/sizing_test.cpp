@@ -402,9 +402,9 @@ TEST(Sizing, LeavesStandInsRoomForTheHostsThatMayBeLost) {
   const auto size = [](StandInChoice choice) {
     return size_for({32, kPlentyOfMemory}, crowd_of(2'000'000), {phone_of(20us)}, {99, 1, choice});
   };
-  EXPECT_THAT(size({StandIns::kAuto}).rooms, testing::IsEmpty());
-  EXPECT_EQ(size({StandIns::kAlways}).phones_that_fit, size({}).phones_that_fit);
-  const Sizing third = size({StandIns::kAlways, 0.33});
+  EXPECT_THAT(size({StandInUse::kAuto}).rooms, testing::IsEmpty());
+  EXPECT_EQ(size({StandInUse::kAlways}).phones_that_fit, size({}).phones_that_fit);
+  const Sizing third = size({StandInUse::kAlways, 0.33});
   ASSERT_EQ(third.rooms.size(), 99);
   EXPECT_NEAR(third.phones_that_fit, 66 * 0.95 * third.rooms[0].phones, 66);
   EXPECT_NEAR(99 * 0.8 * third.rooms[0].phones, size({}).phones_that_fit, 99);

@@ -28,7 +28,7 @@ class Gauge : public testing::Test {
   }
 
   RunSettings settings{.hosts = 3, .stand_ins = true, .rooms = {kRoom, kRoom, kRoom}};
-  MachineLook look{.cores = 2, .open = 0s, .drill = kRoom.drill};
+  MachineLook look{.cores = 2, .open = 0s, .yardstick = kRoom.yardstick};
   std::optional<SpeedGauge> gauge;
 };
 
@@ -48,9 +48,9 @@ TEST_F(Gauge, NeighboursShowWithinABeat) {
 
 TEST_F(Gauge, SlowerCoresShowWithinASecond) {
   begin(100);
-  look.drill *= 2;
+  look.yardstick *= 2;
   EXPECT_NEAR(after(4, 2), 5000, 1);
-  look.drill /= 10;
+  look.yardstick /= 10;
   EXPECT_EQ(after(4, 2), 12'500);
 }
 
@@ -111,14 +111,14 @@ TEST_F(Gauge, NothingMovesOnACommonMachineThatSlows) {
 TEST_F(Gauge, AHostThatWasNotTimedScalesTheRoomiestToItsOwnMachine) {
   settings.rooms[0].phones = 100;
   look.cores = 1;
-  look.drill *= 2;
+  look.yardstick *= 2;
   begin(100, 7);
   EXPECT_NEAR(after(4, 1), 2500, 1);
 }
 
-TEST_F(Gauge, WithoutTheKernelsCountsItGoesByTheDrill) {
+TEST_F(Gauge, WithoutTheKernelsCountsItGoesByTheYardstick) {
   look.open.reset();
-  look.drill *= 2;
+  look.yardstick *= 2;
   begin(100);
   EXPECT_NEAR(after(4, 0), 5000, 1);
 }

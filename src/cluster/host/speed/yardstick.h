@@ -11,11 +11,11 @@
 
 namespace layercast::inline host {
 
-class Drill {
+class Yardstick {
  public:
-  Drill();
-  Drill(const Drill&) = delete;
-  Drill& operator=(const Drill&) = delete;
+  Yardstick();
+  Yardstick(const Yardstick&) = delete;
+  Yardstick& operator=(const Yardstick&) = delete;
 
   // The median CPU time of a few rounds, so neither cold caches nor an interrupt count.
   Duration time();

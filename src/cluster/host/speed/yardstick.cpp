@@ -1,4 +1,4 @@
-#include "cluster/host/speed/drill.h"
+#include "cluster/host/speed/yardstick.h"
 
 #include <algorithm>
 #include <array>
@@ -17,7 +17,7 @@ constexpr std::size_t kRounds = 5;
 
 }  // namespace
 
-Drill::Drill() : packets_(kPackets * kPacketBytes, 1), sum_(kPacketBytes) {
+Yardstick::Yardstick() : packets_(kPackets * kPacketBytes, 1), sum_(kPacketBytes) {
   constexpr std::uint32_t kStride = 157;
   for (std::uint32_t i = 0; i < kPackets; ++i) {
     const std::size_t place = i * kStride % kPackets * kPacketBytes;
@@ -28,14 +28,14 @@ Drill::Drill() : packets_(kPackets * kPacketBytes, 1), sum_(kPacketBytes) {
 }
 
 // A phone's time goes to sums, products and the hash.
-void Drill::round() {
+void Yardstick::round() {
   kernel_.add(sum_.data(), terms_, kLines);
   kernel_.combine(sum_.data(), terms_, 1, kLines);
   HashState state{};
   kernel_.hash->absorb(packets_.data(), places_, kLines, key_, state);
 }
 
-Duration Drill::time() {
+Duration Yardstick::time() {
   std::array<Duration, kRounds> times{};
   for (Duration& time : times) {
     const Duration before = thread_cpu_time();
