@@ -6,7 +6,7 @@ import math
 import shutil
 import sqlite3
 import tempfile
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -191,8 +191,9 @@ class Batch:
         crashed[_members(sealed.crashed_seats)] = True
         unplayed[seats_at(_members(sealed.unplayed_places), len(layers))] = True
         guests = tuple(map(Guests.unseal, sealed.guests))
-        rest = causes, crashed, unplayed, bool(sealed.excuse), guests
-        return Batch(host, incarnation, layers, absent, plans, lacked_slots, *flags, *rest)
+        seats = causes, crashed, unplayed
+        own = Batch(host, incarnation, layers, absent, plans, lacked_slots, *flags, *seats)
+        return replace(own, claims_an_excuse=bool(sealed.excuse), guests=guests)
 
 
 def _unsigned(number: int) -> int:

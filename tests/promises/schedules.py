@@ -1013,7 +1013,7 @@ SCHEDULES = {
 
 
 def _stood_in(segments: int, faults: list[Fault], *must_see: str, **others: Any) -> Schedule:
-    """Unless `others` say otherwise, hosts have room for all, and only struck hosts' phones move."""
+    """Unless `others` differ, hosts have room for all, and only struck hosts' phones move."""
     usual: dict[str, Any] = {
         "must_see": [STOOD_IN, *must_see],
         "must_not_see": [LEFT_OUT, LINGERING, BYSTANDERS, *CHANGES[:-1], UNREPORTED],
@@ -1029,7 +1029,7 @@ def _vanishing(hosts: tuple[str, ...], at: float) -> list[Fault]:
 
 # Two segments in doubt, of a third of the hosts, leave 94% of twelve. With no stand-in, six do not.
 BEARS_TWO_SEGMENTS = ["--set=promise=0.9"]
-# A machine that is lost at 0.6 s into a second costs one segment. For a third, its phones would have
+# A machine that is lost at 0.6 s into a second costs one segment. For three, its phones would have
 # to move more than a second later than they should.
 STAND_IN_SCHEDULES = {
     "calm": Schedule(
@@ -1090,7 +1090,7 @@ STAND_IN_SCHEDULES = {
     "join": _stood_in(
         11, on(THREE_HOSTS[:2], Kind.KILL, 5.3, 9.3), BY_A_NEWCOMER, hosts=2, join_s=0.2
     ),
-    # Each phone has its own process. Those of the guests are numbered next, and only they are killed.
+    # Each phone has its own process. Those of the guests are numbered next, and are killed.
     "guests_crash": _stood_in(
         8,
         on("host-1", Kind.KILL, 0.6, 6.6)
@@ -1109,14 +1109,16 @@ STAND_IN_SCHEDULES = {
         options=NO_HEAD_START,
         fitted=True,
     ),
-    # No collector hears it, so another plays its phones on time while it plays them late.
+    # No collector hears it, so another plays its phones on time while it plays them late. Each time
+    # slice that one of its receivers gets ends in the midst of a cohort.
     "late_at_home": Schedule(
         6,
-        on("host-1", Kind.CUT, -0.5, 6.5, "collector") + on("host-1/*", Kind.STARVE, 2.5, 5.5),
+        on("host-1", Kind.CUT, -0.5, 6.5, "collector") + on("host-1/*", Kind.STARVE, 1.5, 6.5),
         must_see=[OVERRULED],
         verdict=None,
-        options=["--phones=12000"],
+        options=["--phones=12000", *WIDE_STREAM],
         hosts=2,
+        receivers=3,
         alone=True,
         stand_ins=True,
     ),

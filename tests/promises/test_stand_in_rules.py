@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from promises.faults import Fault, Kind
-from promises.judge.export import Absence, Cause, Outcomes, by_segment
+from promises.judge.export import COLUMNS, Absence, Cause, Numbers, Outcomes, by_segment
 from promises.judge.findings import Findings, Rule
 from promises.judge.outcome_rules import SegmentCheck
 from promises.judge.report_rules import Reports
@@ -27,7 +27,7 @@ def exported(outcome: tuple[int, ...], host: int) -> Outcomes:
 
 
 def batch(host: int, outcome: tuple[int, ...], guest: tuple[int, ...] | None = None) -> Batch:
-    def by_seat(facts: tuple[int, ...]) -> np.ndarray:
+    def by_seat(facts: tuple[int, ...]) -> Numbers:
         return np.repeat([facts], PHONES // 2, axis=0).T
 
     layers, causes, absent = by_seat(outcome)
@@ -47,7 +47,7 @@ def broken_by(run: Outcomes, batches: list[Batch], *faults: Fault) -> set[Rule]:
 
 
 def test_the_export_names_each_phones_host() -> None:
-    text = b"segment,phone,group,layer,cause,absent,host\n0,0,a,1,loss,,host-120\n0,1,a,0,missed,down,host-2\n"
+    text = COLUMNS + b",host\n0,0,a,1,loss,,host-120\n0,1,a,0,missed,down,host-2\n"
     (segment,) = by_segment(io.BytesIO(text), 1, 2)
     assert segment.host is not None and segment.host.tolist() == [119, 1]
 
@@ -73,6 +73,12 @@ def test_a_guest_mends_only_what_its_home_never_began() -> None:
     unplayed = [replace(late[0], unplayed=True), late[1]]
     assert not broken_by(exported(DECODED, 1), unplayed, starved)
     assert Rule.DURABLE in broken_by(exported(MISSED, 0), unplayed, starved)
+
+
+def test_a_guest_goes_before_a_decode_at_home_only_if_that_host_was_cut_off() -> None:
+    both = [replace(batch(0, DECODED), lacked_slots=True), batch(1, DECODED, DECODED)]
+    assert not broken_by(exported(DECODED, 1), both, replace(KILL, kind=Kind.CUT))
+    assert Rule.COUNTED_ONCE in broken_by(exported(DECODED, 1), both)
 
 
 def test_a_guest_has_the_excuses_of_its_stand_in_and_not_of_its_home() -> None:

@@ -28,7 +28,8 @@ function segmentsOfAny(pairs) {
 function standInLine({ live, segments_judged: judged, stood_in: outcomes, stand_ins: pairs }) {
   if (outcomes === 0) return "";
   // Not every host's batch of the latest segment is in.
-  const current = pairs.filter(({ segments }) => live && segments.some(([, end]) => end >= judged - 1));
+  const current =
+    pairs.filter(({ segments }) => live && segments.some(([, end]) => end >= judged - 1));
   return current.length > 0
     ? element("p", "Now ", term("stand-in", "standing in"), ": ", ...hostsOf(current, "host"),
       ", for ", ...hostsOf(current, "for"), ".")
@@ -42,11 +43,12 @@ function standInParts({ stand_ins: all }) {
   const byHome = new Map();
   for (const pair of all) byHome.set(pair.for, [...byHome.get(pair.for) ?? [], pair]);
   if (byHome.size === 0) return [];
+  const rows = [...byHome].map(([home, pairs]) => [
+    home, hostsOf(pairs, "host").join(""), segmentsText(segmentsOfAny(pairs)),
+    commas(d3.sum(pairs.map((pair) => pair.outcomes))),
+  ]);
   return [
     element("h3", "Who stood in for whom"),
-    table(["The phones of", "Were played by", "In", "Outcomes"], [...byHome].map(([home, pairs]) => [
-      home, hostsOf(pairs, "host").join(""), segmentsText(segmentsOfAny(pairs)),
-      commas(d3.sum(pairs.map((pair) => pair.outcomes))),
-    ]), 3),
+    table(["The phones of", "Were played by", "In", "Outcomes"], rows, 3),
   ];
 }

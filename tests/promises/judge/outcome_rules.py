@@ -4,7 +4,7 @@ from collections.abc import Set
 
 import numpy as np
 
-from promises.judge.allowances import COVERED_S, Excuse
+from promises.judge.allowances import ABSENT, COVERED_S, Excuse
 from promises.judge.export import Absence, Cause, Mask, Outcomes
 from promises.judge.findings import Findings, Rule
 from promises.judge.precedence import Contest
@@ -85,7 +85,9 @@ class SegmentCheck:
         if len({digest for batch in batches for digest in batch.plans_heard}) > 1:
             self._complain(Rule.ONE_PLAN, "the hosts heard two plans")
 
-        contest = Contest(self._timeline.settings, batches)
+        # A batch does not say whether its claim of a cut was granted, but a guest shows it.
+        excused = self._is_guest & (self._leave.excuses & np.uint16(ABSENT) != 0)
+        contest = Contest(self._timeline.settings, batches, excused)
         altered = ~self._reported | (self._run.layer != contest.layers)
         self._forbid(Rule.DURABLE, contest.is_entered & altered & ~contest.overruled)
         self._forbid(Rule.DEADLINE, contest.overruled & (altered | self._is_guest))

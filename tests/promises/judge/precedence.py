@@ -1,6 +1,7 @@
 """Which of a phone's stored reports must count, worked out anew from their bytes."""
 
 import enum
+from dataclasses import replace
 
 import numpy as np
 
@@ -58,13 +59,16 @@ def _that_stand(batches: list[Batch]) -> list[Batch]:
 class Contest:
     """Of one segment. All is by phone."""
 
-    def __init__(self, settings: Settings, batches: list[Batch]) -> None:
+    def __init__(self, settings: Settings, batches: list[Batch], excused: Mask) -> None:
+        """Those that are `excused` were absent from their home if it lacked or awaited slots."""
         at_home, as_guests = np.full((2, settings.phones), Standing.NO_REPORT * STANDING)
         for batch in _that_stand(batches):
             seats = settings.phones_of(batch.host)
-            ranks = standings(batch) * STANDING + batch.layers * LAYER
+            was_away = batch.lacked_slots or batch.claims_an_excuse
+            judged = replace(batch, absent=batch.absent | excused[seats] & was_away)
+            ranks = standings(judged) * STANDING + batch.layers * LAYER
             at_home[seats] = np.minimum(at_home[seats], ranks)
-            if batch.lacked_slots or batch.claims_an_excuse or batch.stands_for_a_gap:
+            if was_away or batch.stands_for_a_gap:
                 continue
             for guests in batch.guests:
                 phones = settings.guests_of(guests.home, guests.places)

@@ -177,13 +177,11 @@ class _Rehearsal:
         lab, stopped = self._lab, self._trial.stopped
         threading.Thread(target=lab.watch_openings, args=(started, settings), daemon=True).start()
         with concurrent.futures.ThreadPoolExecutor(1 + len(stopped)) as threads:
-            join_s = self._trial.join_s
-            joins = (
-                [] if join_s is None else [threads.submit(lab.add_host, started.latest + join_s)]
-            )
+            times = [] if self._trial.join_s is None else [started.latest + self._trial.join_s]
+            joins = [threads.submit(lab.add_host, at) for at in times]
             stops = [threads.submit(lab.stop_at_work, each, started, settings) for each in stopped]
             faults = self._strike_all(operator, started.latest)
-            self._tend_until(lambda: all(job.done() for job in (*stops, *joins)))
+            self._tend_until(lambda: all(stop.done() for stop in stops))
         for join in joins:
             join.result()
         return faults + [pause for stop in stops for pause in stop.result()]
