@@ -88,9 +88,10 @@ void HostRun::seat(std::uint32_t own_places, const GuestSeats& guests) {
 
 bool HostRun::can_play() const {
   if (is_over()) return true;
-  // Whoever has stood in must keep the blocks that this process came too late for.
+  // Until the turn of the last block that this process came too late for is over, others must
+  // cover for a stand-in that is lost, and must not give this one guests.
   const bool has_caught_up =
-      first_ == 0 || clock_->at_least(BootClock::now()) >= scenario_.times().opening(first_ - 1);
+      first_ == 0 || clock_->at_least(BootClock::now()) >= turn_of(scenario_, first_ - 1).to;
   return has_caught_up && !in_doubt_since_ && pool_->has_started() && !pool_->is_refused();
 }
 

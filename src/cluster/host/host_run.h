@@ -75,7 +75,7 @@ class HostRun {
   // In a run with stand-ins that has begun: as GuestDesk::Handlers::seat. It counts for segments
   // that are open already.
   void seat(std::uint32_t own_places, const GuestSeats& guests);
-  // It plays every block that opens from now on, if the feed brings it.
+  // It plays every block whose turn is not over, if the feed brings it.
   bool can_play() const;
   std::uint32_t most_guests() const { return is_over() ? 0 : pool_->most_guests(); }
 

@@ -650,11 +650,13 @@ TEST_F(StandInRunTest, APauseInTheTurnDropsGuestsWhateverTheyDecoded) {
   EXPECT_TRUE(batches[0].guests.empty());
 }
 
-TEST_F(StandInRunTest, AHostThatBeginsOnAirClaimsNothingUntilItPlaysEachBlockThatOpens) {
+TEST_F(StandInRunTest, AHostThatBeginsOnAirClaimsNothingWhileABlockThatItLacksHasItsTurn) {
   start_with_guests(3, 10'000, 11s);
   ASSERT_EQ(first_segment, 2);
   EXPECT_FALSE(host->can_play());
-  set_time(20s);
+  set_time(turn_of(run.scenario, 1).from + 1s);
+  EXPECT_FALSE(host->can_play());
+  set_time(turn_of(run.scenario, 1).to);
   EXPECT_TRUE(host->can_play());
   set_time(1h);
   finish();
