@@ -31,7 +31,7 @@ foreach(folder
     os results study/simulation study/sweep video
     cluster/layout cluster/net cluster/node cluster/feed cluster/store
     cluster/receiver cluster/collector cluster/evidence cluster/tower cluster/host cluster/control
-    web cli)
+    live web cli)
   add_subdirectory(src/${folder})
 endforeach()
 add_subdirectory(bench)

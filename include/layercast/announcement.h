@@ -2,8 +2,21 @@
 
 #include <array>
 #include <cstdint>
+#include <string>
+#include <vector>
 
 namespace layercast::inline api {
+
+// One camera.
+struct StreamLayout {
+  // Empty for the only stream of a [video].
+  std::string name;
+  std::uint32_t layers = 0;
+  // Each layer is a whole video, which needs none below it.
+  bool renditions = false;
+
+  bool operator==(const StreamLayout&) const = default;
+};
 
 // All that a receiver must know before it listens. It is no secret, but it must reach the receiver
 // by a way that strangers cannot alter, such as HTTPS.
@@ -13,6 +26,8 @@ struct Announcement {
   // A decoder holds the newest segment and those before it, this many in all. The encoder's figure
   // is enough for packets that come two seconds after their deadline. A receiver may raise it.
   std::uint32_t window = 1;
+  // In the scenario's order. A receiver may leave it empty for one stream of layers.
+  std::vector<StreamLayout> streams{};
 
   bool operator==(const Announcement&) const = default;
 };

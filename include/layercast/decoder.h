@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -12,8 +13,8 @@ namespace layercast::inline api {
 
 struct DecodedLayer {
   std::uint32_t segment = 0;
-  std::uint32_t layer = 0;   // From 1.
-  std::uint32_t layers = 0;  // How many the segment has.
+  std::uint32_t layer = 0;   // From 1, within its stream.
+  std::uint32_t layers = 0;  // How many the stream has.
   std::vector<std::uint8_t> bytes;
 
   bool operator==(const DecodedLayer&) const = default;
@@ -23,27 +24,40 @@ struct DecodedLayer {
 // be used, so a forgery may count as unneeded or late.
 struct PacketCounts {
   std::uint64_t used = 0;
-  std::uint64_t unneeded = 0;  // A repeat, or for a layer that is already whole.
+  std::uint64_t unneeded = 0;  // A repeat, another stream's, or for a layer that adds nothing.
   std::uint64_t late = 0;      // Its segment has left the window.
   std::uint64_t rejected = 0;  // Damaged, a stranger's, or at odds with the segment's first packet.
 
   bool operator==(const PacketCounts&) const = default;
 };
 
-// Whatever it is given, it guarantees this:
+// What a packet says of itself.
+struct HeardPacket {
+  std::uint32_t segment = 0;
+  // Among the segment's slots, from 0, in the order of time.
+  std::uint32_t slot = 0;
+  // Whether its signature was checked. If not, a stranger may have made it up.
+  bool is_verified = false;
+
+  bool operator==(const HeardPacket&) const = default;
+};
+
+// Decodes one stream. Whatever it is given, it guarantees this:
 //
 // - A layer has the very bytes that the holder of the secret key encoded as that layer of that
-//   segment. It comes once, and after the layers below it.
-// - It comes as soon as the packets so far determine it and those below, unless its segment has
-//   left the window.
+//   segment. It comes once, and after the layers below it. A rendition needs none of those, and
+//   does not come after a higher one.
+// - It comes as soon as the packets so far determine it and those that it needs, unless its segment
+//   has left the window.
 // - A datagram that the sender did not sign changes nothing but the counts.
 // - It holds no more than the sender's packets of the segments in the window.
 //
 // One thread at a time may use it.
 class PacketDecoder {
  public:
-  // Throws std::invalid_argument if the window is 0.
-  explicit PacketDecoder(const Announcement& announcement);
+  // `stream` counts from 0. Throws std::invalid_argument if there is no such stream, if the streams
+  // have no layers or over 16, or if the window is 0.
+  explicit PacketDecoder(const Announcement& announcement, std::size_t stream = 0);
   PacketDecoder(PacketDecoder&&) noexcept;
   PacketDecoder& operator=(PacketDecoder&&) noexcept;
   ~PacketDecoder();
@@ -52,6 +66,8 @@ class PacketDecoder {
   std::vector<DecodedLayer> receive(std::span<const std::uint8_t> datagram);
 
   const PacketCounts& counts() const;
+  // Of the latest datagram. Nothing if that was late or rejected.
+  const std::optional<HeardPacket>& last_heard() const;
 
  private:
   class State;

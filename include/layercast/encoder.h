@@ -21,7 +21,7 @@ using SecretKey = std::array<std::uint8_t, 32>;
 struct TimedPacket {
   // From the start of segment 0.
   std::chrono::nanoseconds air_time{};
-  std::uint32_t layer = 0;  // From 1.
+  std::uint32_t layer = 0;  // From 1, through all streams.
   std::uint32_t mode = 0;   // Among the scenario's modes, from 0.
   // One datagram: header, payload and signature.
   std::vector<std::uint8_t> bytes;
@@ -45,8 +45,12 @@ enum class Oversize {
 
 struct SentSegment {
   std::vector<TimedPacket> packets;
-  // How many layers, from the base up, a phone can get. The others are shed, and have no packets.
+  // How many of `is_sent` are true before the first that is not.
   std::uint32_t layers_sent = 0;
+  // For each layer, whether a phone can get it. The others have no packets.
+  std::vector<bool> is_sent{};
+  // Names the plan that the packets follow. 0 if there are none.
+  std::uint64_t plan = 0;
 };
 
 class PacketSigner;
@@ -60,9 +64,13 @@ class PacketEncoder {
   PacketEncoder(BroadcastPlan plan, const SecretKey& key, Oversize oversize = Oversize::kThrow);
 
   const Announcement& announcement() const { return announcement_; }
+  // No datagram has more bytes.
+  std::size_t largest_datagram() const;
 
-  // In the order of their air times. Where the plan spreads a segment into its deadline, they
-  // interleave with those of later segments.
+  // Takes the layers of all streams, one stream after another. The packets are in the order of
+  // their air times. Where the plan spreads a segment into its deadline, they interleave with those
+  // of later segments. A rendition is left out if it is empty, or if it is nobody's target and not
+  // worth its slots.
   //
   // The segment is planned for the sizes that its layers really have, and any may be empty. Sizes
   // that the scenario foresaw are planned as a tower would, so with `shed_peaks` a rare peak may

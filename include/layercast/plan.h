@@ -61,7 +61,9 @@ class BroadcastPlan {
   // When a phone must have decoded the segment.
   std::chrono::nanoseconds deadline(std::uint32_t segment) const;
 
+  // For Layercast's own programs, which have a planner already.
   struct State;
+  explicit BroadcastPlan(std::shared_ptr<const State> state);
 
  private:
   friend class PacketEncoder;

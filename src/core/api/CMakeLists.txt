@@ -16,7 +16,7 @@ target_sources(layercast_core INTERFACE
 # SOVERSION is the last release that changed the interface, so programs built for it still link.
 set_target_properties(layercast_core PROPERTIES
   OUTPUT_NAME layercast EXPORT_NAME core LINK_DEPENDS ${exports}
-  VERSION ${PROJECT_VERSION} SOVERSION 0.6)
+  VERSION ${PROJECT_VERSION} SOVERSION 0.8)
 
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
+#include "core/api/layer_assembler.h"
 #include "core/api/plan_state.h"
-#include "core/api/segment_assembler.h"
 #include "core/api/signature.h"
 #include "core/coding/encoder.h"
 #include "core/scenario/limits.h"
@@ -29,12 +29,18 @@ void check_layers(const Planner& planner, std::uint32_t segment, std::span<const
   }
 }
 
-// Those from the base up that are within the limit on a layer's packets.
-std::uint32_t layers_within_limit(const Scenario& scenario, std::span<const Bytes> layers) {
-  const auto is_over = [&](const Bytes& layer) {
-    return divide_up(layer.size(), scenario.packet_bytes) > kMaxLayerPackets;
-  };
-  return std::ranges::find_if(layers, is_over) - layers.begin();
+std::vector<StreamLayout> layouts_of(const Video& video) {
+  std::vector<StreamLayout> layouts;
+  for (const Ladder& ladder : video.ladders())
+    layouts.push_back({video.streams[layouts.size()].name, ladder.layers(), ladder.renditions});
+  return layouts;
+}
+
+LayerSet layers_over_limit(const Scenario& scenario, std::span<const Bytes> layers) {
+  LayerSet over;
+  for (std::size_t index = 0; index < layers.size(); ++index)
+    over[index] = divide_up(layers[index].size(), scenario.packet_bytes) > kMaxLayerPackets;
+  return over;
 }
 
 // A plan cannot describe a larger layer, and an empty one in its place would reach the receivers.
@@ -46,25 +52,36 @@ std::vector<Bytes> cut_to_limit(const Scenario& scenario, std::span<const Bytes>
   return cut;
 }
 
-// What a phone that loses nothing gets. Without the source packets, that takes more than a count.
-std::uint32_t layers_decodable(const Plan& plan, const EncodedSegment& encoded) {
-  const Allocation& allocation = plan.allocation;
-  if (std::ranges::all_of(allocation.layers, [](const LayerAllocation& layer) {
-        return layer.as_random().copies > 0;
-      }))
-    return layers_sent(allocation);
-  std::optional<SegmentAssembler> assembler;
+// For a phone that loses nothing. Without the source packets, that takes more than a count.
+bool is_decodable(const Plan& plan, const EncodedSegment& encoded, std::uint32_t index) {
+  const LayerAllocation& layer = plan.allocation.layers[index];
+  if (layer.source_packets == 0 || layer.as_random().copies > 0)
+    return layer.packets >= layer.source_packets;
+  std::optional<LayerAssembler> assembler;
   Decoder decoder(chosen_kernel());
-  std::uint32_t decoded = 0;
-  for (std::uint32_t slot = 0; slot < allocation.schedule.size(); ++slot) {
+  for (std::uint32_t slot = 0; slot < plan.allocation.schedule.size(); ++slot) {
     const ByteView packet = encoded.packet(slot);
     const std::optional<PacketHeader> header = parse_header(packet);
-    if (!header) continue;
+    if (!header || header->layer != index + 1) continue;
     if (!assembler) assembler.emplace(*header);
-    if (assembler->needs(*header))
-      decoded += assembler->add(*header, packet.subspan(kHeaderBytes), decoder).size();
+    if (!assembler->has(*header) && assembler->add(*header, packet.subspan(kHeaderBytes), decoder))
+      return true;
   }
-  return decoded;
+  return false;
+}
+
+// Those that such a phone can use.
+std::vector<bool> layers_to_send(const Video& video, const Plan& plan,
+                                 const EncodedSegment& encoded, const LayerSet& cut) {
+  std::vector<bool> sent(video.layers());
+  for (const Ladder& ladder : video.ladders()) {
+    for (std::uint32_t index = ladder.first; index < ladder.end; ++index) {
+      const bool is_of_use = ladder.renditions ? plan.contents[index].bytes > 0
+                                               : index == ladder.first || sent[index - 1];
+      sent[index] = is_of_use && !cut[index] && is_decodable(plan, encoded, index);
+    }
+  }
+  return sent;
 }
 
 // A segment that can keep the promises gets the same plan either way, so senders can take turns.
@@ -88,9 +105,14 @@ Plan plan_of(const Planner& planner, RunId run, std::uint32_t segment,
 PacketEncoder::PacketEncoder(BroadcastPlan plan, const SecretKey& key, Oversize oversize)
     : plan_(std::move(plan)),
       signer_(std::make_shared<PacketSigner>(key)),
-      announcement_{signer_->public_key(), window_for(plan_.state_->timeline)},
+      announcement_{signer_->public_key(), window_for(plan_.state_->timeline),
+                    layouts_of(plan_.state_->planner.scenario().video)},
       oversize_(oversize) {
   if (key == SecretKey{}) throw std::invalid_argument("the secret key is all zeros");
+}
+
+std::size_t PacketEncoder::largest_datagram() const {
+  return kHeaderBytes + plan_.state_->planner.scenario().packet_bytes + kSignatureBytes;
 }
 
 std::vector<TimedPacket> PacketEncoder::encode(std::uint32_t segment,
@@ -104,32 +126,35 @@ SentSegment PacketEncoder::encode_segment(std::uint32_t segment,
   const Timeline& timeline = plan_.state_->timeline;
   plan_.state_->check_number(segment);
   check_layers(planner, segment, layers);
-  const std::uint32_t within_limit = layers_within_limit(planner.scenario(), layers);
+  const LayerSet over_limit = layers_over_limit(planner.scenario(), layers);
   std::vector<Bytes> cut;
-  if (within_limit < layers.size()) {
+  if (over_limit.any()) {
     if (oversize_ == Oversize::kThrow) {
       throw std::invalid_argument(
           fmt::format("segment {} has a layer of more than {} packets", segment, kMaxLayerPackets));
     }
     layers = cut = cut_to_limit(planner.scenario(), layers);
   }
-  if (std::ranges::all_of(layers, &Bytes::empty)) return {};
+  if (std::ranges::all_of(layers, &Bytes::empty))
+    return {.is_sent = std::vector<bool>(layers.size())};
   const RunId run = run_of(announcement_.public_key);
   const Plan plan = plan_of(planner, run, segment, layers, oversize_);
   const EncodedSegment encoded(plan, layers);
-  const std::uint32_t sent = std::min(layers_decodable(plan, encoded), within_limit);
+  std::vector<bool> sent = layers_to_send(planner.scenario().video, plan, encoded, over_limit);
 
   std::vector<TimedPacket> packets;
   for (std::uint32_t slot = 0; slot < timeline.slots(); ++slot) {
     const std::uint32_t layer = plan.allocation.schedule[slot];
-    if (layer == 0 || layer > sent) continue;
+    if (layer == 0 || !sent[layer - 1]) continue;
     packets.push_back({.air_time = timeline.start_of_slot(timeline.run_slot({segment, slot})),
                        .layer = layer,
                        .mode = plan.allocation.layers[layer - 1].mode,
                        .bytes = signer_->datagram_of(encoded.packet(slot))});
   }
-  if (packets.empty()) return {};
-  return {std::move(packets), sent};
+  if (packets.empty()) return {.is_sent = std::vector<bool>(layers.size())};
+  const auto from_base =
+      static_cast<std::uint32_t>(std::find(sent.begin(), sent.end(), false) - sent.begin());
+  return {std::move(packets), from_base, std::move(sent), digest(plan)};
 }
 
 }  // namespace layercast::inline api

@@ -32,6 +32,8 @@ BroadcastPlan::BroadcastPlan(const std::filesystem::path& scenario,
                              const std::vector<std::string>& settings)
     : state_(std::make_shared<State>(load_scenario({.file = scenario, .settings = settings}))) {}
 
+BroadcastPlan::BroadcastPlan(std::shared_ptr<const State> state) : state_(std::move(state)) {}
+
 const std::vector<std::string>& BroadcastPlan::notes() const { return state_->notes; }
 
 std::uint32_t BroadcastPlan::budget() const { return state_->timeline.slots(); }

@@ -8,16 +8,16 @@
 namespace layercast::inline api {
 
 struct BroadcastPlan::State {
-  explicit State(const LoadedScenario& loaded) : notes(loaded.notes), planner(layered(loaded)) {}
+  explicit State(const LoadedScenario& loaded)
+      : notes(loaded.notes), planner(sendable(loaded.scenario)) {}
+  // Of a sendable() scenario.
+  explicit State(Planner made) : planner(std::move(made)) {}
 
-  // No header tells a decoder that a layer needs none below it.
-  static const Scenario& layered(const LoadedScenario& loaded) {
-    const Video& video = loaded.scenario.video;
-    if (video.streams.size() > 1) throw BadInput("the library cannot send several streams");
-    if (video.has_only_renditions()) throw BadInput("the library cannot send renditions");
-    if (loaded.scenario.unplanned_events() < loaded.scenario.events.size())
+  // A planned event has a time in a run, and a broadcast has no such clock.
+  static const Scenario& sendable(const Scenario& scenario) {
+    if (scenario.unplanned_events() < scenario.events.size())
       throw BadInput("the library cannot send planned events");
-    return loaded.scenario;
+    return scenario;
   }
 
   // Throws std::out_of_range if the segment's times would overflow.

@@ -4,10 +4,15 @@
 
 namespace layercast::inline api {
 
-SegmentAssembler::SegmentAssembler(const PacketHeader& header)
-    : plan_(header.plan), layering_(header.layering), layers_(layering_.layers) {
-  for (std::uint32_t layer = 1; layer <= layers_.size(); ++layer) {
-    if (layering_.is_empty(layer)) layers_[layer - 1].bytes.emplace();
+SegmentAssembler::SegmentAssembler(const PacketHeader& header, const Ladder& ladder)
+    : plan_(header.plan),
+      layering_(header.layering),
+      ladder_(ladder),
+      layers_(layering_.layers),
+      next_(ladder.first) {
+  // An empty layer is whole from the start, but an empty rendition would be no picture.
+  for (std::uint32_t index = ladder.first; index < ladder.end && !ladder.renditions; ++index) {
+    if (layering_.is_empty(index + 1)) layers_[index].bytes.emplace();
   }
 }
 
@@ -18,26 +23,32 @@ bool SegmentAssembler::matches(const PacketHeader& header) const {
 }
 
 bool SegmentAssembler::needs(const PacketHeader& header) const {
-  // An empty base is whole from the start, and any packet gives it.
-  if (given_ == 0 && layering_.is_empty(1)) return true;
+  // Any packet gives an empty base.
+  if (next_ < ladder_.end && layers_[next_].bytes) return true;
   const Layer& layer = layers_[header.layer - 1];
-  return !layer.bytes && !(layer.packets && layer.packets->has(header));
+  return lacks(header.layer) && !(layer.packets && layer.packets->has(header));
+}
+
+bool SegmentAssembler::lacks(std::uint32_t layer) const {
+  return layer > next_ && layer <= ladder_.end && !layers_[layer - 1].bytes &&
+         !layering_.is_empty(layer);
 }
 
 std::vector<DecodedLayer> SegmentAssembler::add(const PacketHeader& header, ByteView payload,
                                                 Decoder& decoder) {
-  if (Layer& layer = layers_[header.layer - 1]; !layer.bytes) {
+  if (Layer& layer = layers_[header.layer - 1]; lacks(header.layer)) {
     if (!layer.packets) layer.packets.emplace(header);
     layer.bytes = layer.packets->add(header, payload, decoder);
     if (layer.bytes) layer.packets.reset();
+    while (layer.bytes && ladder_.renditions && next_ + 1 < header.layer) layers_[next_++] = {};
   }
 
   std::vector<DecodedLayer> decoded;
-  for (; given_ < layers_.size() && layers_[given_].bytes; ++given_) {
+  for (; next_ < ladder_.end && layers_[next_].bytes; ++next_) {
     decoded.push_back({.segment = header.segment,
-                       .layer = given_ + 1,
-                       .layers = layering_.layers,
-                       .bytes = std::exchange(*layers_[given_].bytes, {})});
+                       .layer = next_ - ladder_.first + 1,
+                       .layers = ladder_.layers(),
+                       .bytes = std::exchange(*layers_[next_].bytes, {})});
   }
   return decoded;
 }

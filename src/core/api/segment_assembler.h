@@ -5,15 +5,18 @@
 #include <vector>
 
 #include "core/api/layer_assembler.h"
+#include "core/scenario/ladder.h"
 #include "layercast/decoder.h"
 
 namespace layercast::inline api {
 
-// Gathers one segment's packets, and gives each layer once, after those below it.
+// Gathers one stream's packets of a segment. It gives each layer once, after those below it, and
+// each rendition that is higher than all that it gave before.
 class SegmentAssembler {
  public:
-  // Takes the segment to have this packet's plan, without adding the packet.
-  explicit SegmentAssembler(const PacketHeader& header);
+  // Takes the segment to have this packet's plan, without adding the packet. The ladder must lie
+  // within the header's layers.
+  SegmentAssembler(const PacketHeader& header, const Ladder& ladder);
 
   bool matches(const PacketHeader& header) const;
   // For a packet that matches.
@@ -28,10 +31,14 @@ class SegmentAssembler {
     std::optional<Bytes> bytes;             // From then on, but emptied once given.
   };
 
+  // By its number in the plan.
+  bool lacks(std::uint32_t layer) const;
+
   PlanDigest plan_;
   Layering layering_;
-  std::vector<Layer> layers_;
-  std::uint32_t given_ = 0;
+  Ladder ladder_;
+  std::vector<Layer> layers_;  // Of all streams.
+  std::uint32_t next_;         // The index of the lowest that may still be given.
 };
 
 }  // namespace layercast::inline api

@@ -289,10 +289,22 @@ Policy Planner::Memory::policy_for_any_size() {
 }
 
 std::optional<Allocation> Planner::Memory::certified_alone(const LayerSizes& sizes) {
+  constexpr std::size_t kMostKept = 256;
+  {
+    const std::lock_guard lock(alone_mutex_);
+    if (const auto known = alone_.find(sizes); known != alone_.end()) return known->second;
+  }
   const std::optional<CertifiedRun> found =
       certified_for(sizes, with_room_for(policy_for_any_size(), sizes));
-  if (!found) return std::nullopt;
-  return if_whole(over_whole_budget(found->run->allocation(0), found->run->block(), given_.budget));
+  std::optional<Allocation> alone;
+  if (found) {
+    alone =
+        if_whole(over_whole_budget(found->run->allocation(0), found->run->block(), given_.budget));
+  }
+  const std::lock_guard lock(alone_mutex_);
+  if (alone_.size() == kMostKept) alone_.clear();
+  alone_.emplace(sizes, alone);
+  return alone;
 }
 
 bool Planner::Memory::keeps_promises_in(const LayerSizes& sizes) {

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 
 #include "core/planner/made_once.h"
@@ -85,7 +87,8 @@ class Planner::Memory {
   Allocation allocation(const LayerSizes& sizes);
   // The policy, with any promises that it has eased back in force.
   Policy policy_for_any_size();
-  // With which these sizes keep the promises by themselves.
+  // With which these sizes keep the promises by themselves. Recent answers are kept, since a live
+  // sender asks again and again, and has no time for a certificate.
   std::optional<Allocation> certified_alone(const LayerSizes& sizes);
   // Whether they do so in the plan that Planner::promised_plan() gives them.
   bool keeps_promises_in(const LayerSizes& sizes);
@@ -123,6 +126,8 @@ class Planner::Memory {
   MadeOnce<std::shared_ptr<const Prediction>> prediction_;
   MadeOnce<Scenario> settled_;
   MadeOnce<Block> block_;
+  std::mutex alone_mutex_;
+  std::map<LayerSizes, std::optional<Allocation>> alone_;
 };
 
 // Whether the budget has a certificate for the video as it is, in packets of the planner's choice.

@@ -1,0 +1,335 @@
+"""Broadcasts a live FFmpeg to three receivers with 2%, 15% and 35% loss, and prints what each got.
+
+usage: unshare -rn python3 bench/live_trial.py FOLDER [--seconds N] [--stall S] [--kill] [--set K=V]
+
+Each receiver has a network namespace of its own, behind a relay that multicasts with seeded fades.
+Delay is timed from outside: from a key frame's leaving FFmpeg to its leaving `receive`.
+"""
+
+import argparse
+import fcntl
+import json
+import math
+import os
+import random
+import selectors
+import signal
+import socket
+import statistics
+import struct
+import subprocess
+import time
+from collections import Counter
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+ROOT = Path(__file__).resolve().parents[1]
+LAYERCAST = os.environ.get("LAYERCAST", ROOT / "build/layercast")
+GROUP = ("239.255.76.67", 5004)
+LOSSES = (0.02, 0.15, 0.35)
+SO_TIMESTAMPNS = 35
+FADE_S = 0.02
+SIZES = ("320x180", "640x360", "960x540")
+KBPS = (220, 700, 1650)
+
+
+def run(*words: object) -> str:
+    return subprocess.run(
+        list(map(str, words)), check=True, stdout=subprocess.PIPE, text=True
+    ).stdout
+
+
+class Tape:
+    """Keeps an MPEG-TS, and notes when each key frame began."""
+
+    def __init__(self, file: Path) -> None:
+        self.file, self.rest = file, b""
+        self.out = file.open("wb", buffering=0)
+        self.keys: dict[int, float] = {}
+
+    def add(self, data: bytes) -> None:
+        self.out.write(data)
+        data = self.rest + data
+        whole = len(data) // 188 * 188
+        self.rest = data[whole:]
+        for at in range(0, whole, 188):
+            if (
+                data[at + 1 : at + 3] == b"\x41\x00"
+                and data[at + 3] & 0x20
+                and data[at + 4]
+                and data[at + 5] & 0x40
+            ):
+                pts = int.from_bytes(data[at + 5 + data[at + 4] + 9 :][:5], "big")
+                self.keys[
+                    (pts >> 33 & 7) << 30 | (pts >> 17 & 0x7FFF) << 15 | pts >> 1 & 0x7FFF
+                ] = time.monotonic()
+
+    def frames(self, kind: str) -> list[str]:
+        text = run(
+            "ffmpeg",
+            "-v",
+            "warning",
+            "-i",
+            self.file,
+            "-map",
+            f"0:{kind}",
+            "-c",
+            "copy",
+            "-f",
+            "framemd5",
+            "-",
+        )
+        return [line.split(",")[5] for line in text.splitlines() if line[0] != "#"]
+
+
+class Seat:
+    def __init__(self, number: int, folder: Path, stack: ExitStack) -> None:
+        self.loss, self.chance = LOSSES[number], random.Random(number)
+        self.is_faded, self.last = False, 0.0
+        self.holder = start(
+            stack, "unshare", "-n", "sh", "-c", "echo; exec sleep 1d", stdout=subprocess.PIPE
+        )
+        assert self.holder.stdout and self.holder.stdout.readline()
+        self.inside = ("nsenter", "-t", self.holder.pid, "-n")
+        run(
+            "ip",
+            "link",
+            "add",
+            f"seat{number}",
+            "type",
+            "veth",
+            "peer",
+            "air",
+            "netns",
+            self.holder.pid,
+        )
+        for prefix, link, host in ((), f"seat{number}", 1), (self.inside, "air", 2):
+            run(*prefix, "ip", "address", "add", f"10.76.{number}.{host}/24", "dev", link)
+            run(*prefix, "ip", "link", "set", link, "up")
+        self.socket = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+        self.socket.setsockopt(
+            socket.IPPROTO_IP, socket.IP_MULTICAST_IF, socket.inet_aton(f"10.76.{number}.1")
+        )
+        self.socket.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_LOOP, 0)
+        self.tape, self.stats = Tape(folder / f"seat-{number}.ts"), folder / f"seat-{number}.jsonl"
+        self.receiver = start(
+            stack,
+            *self.inside,
+            LAYERCAST,
+            "receive",
+            folder / "session",
+            "--interface",
+            "air",
+            "--stats",
+            self.stats,
+            stdout=subprocess.PIPE,
+        )
+
+    def relay(self, datagram: bytes, now: float) -> None:
+        """Two states, in continuous time."""
+        memory = math.exp(-(now - self.last) / (FADE_S * (1 - self.loss)))
+        self.is_faded = self.chance.random() < self.loss + (self.is_faded - self.loss) * memory
+        self.last = now
+        if not self.is_faded:
+            self.socket.sendto(datagram, GROUP)
+
+
+def start(stack: ExitStack, *words: object, **options: Any) -> "subprocess.Popen[bytes]":
+    process = stack.enter_context(subprocess.Popen(list(map(str, words)), **options))
+    stack.callback(process.kill)
+    return process
+
+
+def usage_of(process: "subprocess.Popen[bytes]") -> str:
+    cpu_s = (
+        sum(
+            int(task.read_text().split()[0])
+            for task in Path(f"/proc/{process.pid}/task").glob("*/schedstat")
+        )
+        / 1e9
+    )
+    status = Path(f"/proc/{process.pid}/status").read_text()
+    return f"{cpu_s:.2f} s of CPU, {status.split('VmHWM:')[1].split()[0]} kB"
+
+
+def encoder_words(options: argparse.Namespace, outputs: list[int]) -> list[object]:
+    source = "testsrc2=960x540:rate=25,noise=alls=12:allf=t[out0];sine=beep_factor=2[out1]"
+    words: list[object] = ["ffmpeg", "-nostdin", "-v", "error", "-re", "-f", "lavfi", "-i", source]
+    for size, kbps, output in zip(SIZES, KBPS, outputs):
+        rate = int(kbps * options.scale)
+        words += [
+            "-t",
+            options.seconds,
+            "-s",
+            size,
+            "-c:v",
+            "libx264",
+            "-preset",
+            "ultrafast",
+            "-tune",
+            "zerolatency",
+            "-crf",
+            10,
+        ]
+        words += ["-maxrate", f"{rate}k", "-bufsize", f"{rate * options.segment_ms // 4000}k"]
+        words += ["-force_key_frames", f"expr:gte(t,n_forced*{options.segment_ms / 1000})"]
+        words += [
+            "-c:a",
+            "aac",
+            "-b:a",
+            "64k",
+            "-pes_payload_size",
+            0,
+            "-f",
+            "mpegts",
+            f"pipe:{output}",
+        ]
+    return words
+
+
+def print_seat(seat: Seat, sources: list[Tape]) -> None:
+    lines = [json.loads(line) for line in seat.stats.read_text().splitlines()]
+    loss = statistics.mean(line["loss"] for line in lines)
+    print(f"\n{seat.loss:.0%}: measured {loss:.1%}; {usage_of(seat.receiver)}")
+    print("  segments by rendition:", sorted(Counter(line["rendition"] for line in lines).items()))
+    delays = [
+        1000 * (at - sources[0].keys[pts])
+        for pts, at in seat.tape.keys.items()
+        if pts in sources[0].keys
+    ]
+    print(f"  delay: median {statistics.median(delays):.0f} ms, most {max(delays):.0f}")
+    print("  the last ten:", [round(ms) for ms in delays[-10:]])
+    for kind in "va":
+        known = {frame for source in sources for frame in source.frames(kind)}
+        frames = seat.tape.frames(kind)
+        foreign = sum(frame not in known for frame in frames)
+        print(f"  {kind}: {len(frames)} of {len(sources[0].frames(kind))}, {foreign} foreign")
+
+
+def trial(options: argparse.Namespace, stack: ExitStack) -> None:
+    folder = options.folder
+    folder.mkdir()
+    assert [name for _, name in socket.if_nameindex()] == [
+        "lo"
+    ], "run it in a new network namespace"
+    run("ip", "link", "set", "lo", "up")
+    pipes = [folder / f"in-{number}" for number in range(3)]
+    words = [
+        LAYERCAST,
+        "send",
+        ROOT / "examples/live.toml",
+        "--set",
+        f"segment_ms={options.segment_ms}",
+    ]
+    words += [word for setting in options.set for word in ("--set", setting)]
+    words += [
+        "--to",
+        "udp://{}:{}".format(*GROUP),
+        "--interface",
+        "lo",
+        "--session",
+        folder / "session",
+        "--stats",
+        folder / "sent.jsonl",
+    ]
+    for pipe in pipes:
+        os.mkfifo(pipe)
+        words += ["--in", pipe]
+    sender = start(stack, *words)
+    while not (folder / "session").exists():
+        assert sender.poll() is None
+        time.sleep(0.01)
+    print("send, once it has planned:", usage_of(sender))
+    seats = [Seat(number, folder, stack) for number in range(3)]
+
+    air = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+    air.bind(GROUP)
+    air.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+    air.setsockopt(
+        socket.IPPROTO_IP,
+        socket.IP_ADD_MEMBERSHIP,
+        socket.inet_aton(GROUP[0]) + socket.inet_aton("127.0.0.1"),
+    )
+
+    def relay() -> None:
+        """Fades go by when a packet was sent, and not by when this process gets to it."""
+        datagram, stamps, _, _ = air.recvmsg(65536, 64)
+        seconds, nanoseconds = struct.unpack("qq", stamps[0][2])
+        now = seconds + nanoseconds / 1e9
+        for seat in seats:
+            seat.relay(datagram, now)
+
+    def record(source: int, tape: Tape, onward: int | None) -> None:
+        data = os.read(source, 1 << 16)
+        tape.add(data)
+        if onward is not None:
+            os.write(onward, data)
+
+    selector = selectors.DefaultSelector()
+    selector.register(air, selectors.EVENT_READ, relay)
+    sources, outputs = [Tape(folder / f"source-{number}.ts") for number in range(3)], []
+    for pipe, tape in zip(pipes, sources):
+        onward = os.open(pipe, os.O_RDWR)
+        fcntl.fcntl(onward, fcntl.F_SETPIPE_SZ, 1 << 20)
+        reading, writing = os.pipe()
+        outputs.append(writing)
+        selector.register(reading, selectors.EVENT_READ, partial(record, reading, tape, onward))
+    for seat in seats:
+        assert seat.receiver.stdout
+        played, shown = seat.receiver.stdout.fileno(), None
+        if options.player and seat is seats[-1]:
+            reading, shown = os.pipe()
+            fcntl.fcntl(shown, fcntl.F_SETPIPE_SZ, 1 << 20)
+            start(stack, "sh", "-c", f"exec {options.player}", stdin=reading)
+        selector.register(played, selectors.EVENT_READ, partial(record, played, seat.tape, shown))
+
+    def go_on(seconds: float) -> None:
+        end = time.monotonic() + seconds
+        while (left := end - time.monotonic()) > 0:
+            for key, _ in selector.select(left):
+                key.data()
+
+    go_on(0.5)
+    encoder = start(stack, *encoder_words(options, outputs), pass_fds=outputs)
+    go_on(options.seconds / 4)
+    if options.stall:
+        encoder.send_signal(signal.SIGSTOP)
+        go_on(options.stall)
+        encoder.send_signal(signal.SIGCONT)
+    go_on(options.seconds / 4)
+    if options.kill:
+        sender.kill()
+        sender.wait()
+        sender = start(stack, *words)
+    while encoder.poll() is None:
+        go_on(0.1)
+    go_on(2.5)
+
+    sent = [json.loads(line) for line in (folder / "sent.jsonl").read_text().splitlines()]
+    waits = [line["wait_ms"] for line in sent]
+    skipped = sum(line["skipped"] for line in sent)
+    large = sum(bool(line["dropped"]) for line in sent)
+    print(f"send: {len(sent)} segments, {skipped} skipped, {large} too large; {usage_of(sender)}")
+    print(f"  wait: median {statistics.median(waits)} ms, most {max(waits)}")
+    for seat in seats:
+        print_seat(seat, sources)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--segment-ms", type=int, default=1000)
+    parser.add_argument("--scale", type=float, default=1, help="of the encoder's bitrates")
+    parser.add_argument("--stall", type=float, default=0, help="stop the encoder for so long")
+    parser.add_argument("--kill", action="store_true", help="kill the sender, and start it again")
+    parser.add_argument("--player", help="a command that reads what the worst seat gets")
+    parser.add_argument("--set", action="append", default=[])
+    with ExitStack() as stack:
+        trial(parser.parse_args(), stack)
+
+
+if __name__ == "__main__":
+    main()

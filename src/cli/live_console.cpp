@@ -1,0 +1,45 @@
+#include "cli/live_console.h"
+
+#include <cerrno>
+#include <cmath>
+#include <csignal>
+
+#include "cli/progress_line.h"
+#include "results/export/json.h"
+
+namespace layercast::inline cli {
+
+LiveConsole::LiveConsole(const std::optional<Path>& stats) {
+  std::signal(SIGPIPE, SIG_IGN);  // A reader that has gone is then an error of one write.
+  if (!stats) return;
+  stats_.open(*stats, std::ios::app);
+  if (!stats_)
+    throw BadInput("cannot write " + stats->string() + ": " +
+                   std::generic_category().message(errno));
+}
+
+bool LiveConsole::is_due(const std::string& topic) {
+  const Instant now = BootClock::now();
+  const auto [told, is_new] = last_told_.try_emplace(topic, now);
+  if (!is_new && now - told->second < std::chrono::seconds(10)) return false;
+  told->second = now;
+  return true;
+}
+
+void LiveConsole::complain(const Complaint& complaint) {
+  if (is_due(complaint.topic)) announce("warning: " + complaint.text);
+}
+
+void LiveConsole::show(const std::string& status) {
+  if (is_due("status")) announce(status);
+}
+
+void LiveConsole::record(const nlohmann::ordered_json& line) {
+  if (!stats_.is_open() || stats_ << json_text(line) << '\n' << std::flush) return;
+  stats_.clear();
+  complain({"stats", "cannot write --stats: " + std::generic_category().message(errno)});
+}
+
+double in_ms(Duration duration) { return std::round(to_seconds(duration) * 1e4) / 10; }
+
+}  // namespace layercast::inline cli

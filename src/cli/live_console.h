@@ -1,0 +1,42 @@
+// What `send` and `receive` tell their user as they go.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <fstream>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "core/base/files.h"
+#include "live/complaint.h"
+#include "os/clock.h"
+
+namespace layercast::inline cli {
+
+class LiveConsole {
+ public:
+  // Lines are added to `stats`, if there is one. Throws BadInput if it cannot be opened.
+  explicit LiveConsole(const std::optional<Path>& stats);
+
+  // Each topic is told at most once in ten seconds.
+  void complain(const Complaint& complaint);
+  Complain complainer() {
+    return [this](const Complaint& complaint) { complain(complaint); };
+  }
+  // Likewise, for a line on how it is going.
+  void show(const std::string& status);
+  // A file that fails is no reason to go off the air.
+  void record(const nlohmann::ordered_json& line);
+
+ private:
+  bool is_due(const std::string& topic);
+
+  std::map<std::string, Instant> last_told_;
+  std::ofstream stats_;
+};
+
+// To a tenth.
+double in_ms(Duration duration);
+
+}  // namespace layercast::inline cli

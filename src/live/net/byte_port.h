@@ -1,0 +1,40 @@
+// A pipe, a socket or a file that is read or written without holding up the loop.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/net/loop.h"
+#include "core/base/bytes.h"
+#include "core/base/files.h"
+
+namespace layercast::inline live {
+
+class BytePort {
+ public:
+  // Errors call it by `name`. The loop must not run once the port is gone.
+  BytePort(Loop& loop, const Descriptor& descriptor, std::string name);
+  // Whoever shares the descriptor finds it as it was.
+  ~BytePort();
+
+  // Each calls back once. A file is always ready.
+  void when_readable(Loop::Callback callback);
+  void when_writable(Loop::Callback callback);
+
+  // Nothing if it would have to wait. Empty at the end, and for an empty datagram. The bytes last
+  // until the next read.
+  std::optional<ByteView> read();
+  // How many it took, which may be none. Nothing if the reader has gone.
+  std::optional<std::size_t> write(ByteView bytes);
+
+ private:
+  struct Watch;
+
+  std::string name_;
+  int flags_;
+  std::unique_ptr<Watch> watch_;
+  Bytes buffer_;
+};
+
+}  // namespace layercast::inline live

@@ -1,0 +1,78 @@
+#include "live/receive/live_receiver.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+namespace layercast::inline live {
+
+using namespace std::chrono_literals;
+
+LiveReceiver::LiveReceiver(Loop& loop, const LiveSession& session, const Descriptor& socket,
+                           std::string url, Callbacks callbacks)
+    : port_(loop, socket, url),
+      url_(std::move(url)),
+      callbacks_(std::move(callbacks)),
+      last_used_(BootClock::now()),
+      longest_silence_(from_seconds(2e-3 * session.frame.segment_ms) + 3s),
+      playout_(session, last_used_),
+      beat_(loop.every(5ms, [this] {
+        read();
+        complain_of_silence();
+      })) {
+  listen();
+}
+
+void LiveReceiver::finish() {
+  beat_.reset();
+  hand_on(playout_.advance(BootClock::now(), /*is_last=*/true));
+}
+
+void LiveReceiver::listen() {
+  port_.when_readable([this] {
+    if (!beat_) return;
+    read();
+    listen();
+  });
+}
+
+// All that has come counts before a deadline does, but a flood must not keep the loop for itself.
+void LiveReceiver::read() {
+  constexpr int kMostAtOnce = 256;
+  for (int count = 0; count < kMostAtOnce; ++count) {
+    const std::optional<ByteView> datagram = port_.read();
+    if (!datagram) break;
+    const Instant now = BootClock::now();
+    playout_.hear(*datagram, now);
+    if (playout_.counts().used == counts_at_last_used_.used) continue;
+    counts_at_last_used_ = playout_.counts();
+    last_used_ = now;
+  }
+  hand_on(playout_.advance(BootClock::now()));
+}
+
+void LiveReceiver::hand_on(const PlayoutNews& news) const {
+  for (const PlayedSegment& played : news.played) {
+    if (const std::optional<Clip> clip = unpacked_clip(played.bytes)) {
+      callbacks_.play(played.segment, *clip);
+    } else {
+      callbacks_.complain(
+          {"content", "the sender's segments are not the video of `layercast send`"});
+    }
+  }
+  for (const ReceiveReport& report : news.reports) callbacks_.report(report);
+}
+
+void LiveReceiver::complain_of_silence() const {
+  if (silence() < longest_silence_) return;
+  const char* cause =
+      playout_.counts().rejected > counts_at_last_used_.rejected
+          ? "Other packets do, so the sender may have begun a new session: get its file again"
+          : "If the sender is on air, name the interface with --interface, and check its ttl. A "
+            "network without multicast needs a unicast address in its --to";
+  callbacks_.complain(
+      {"silence", fmt::format("no packet of this session has come to {} for {} s. {}", url_,
+                              silence() / 1s, cause)});
+}
+
+}  // namespace layercast::inline live

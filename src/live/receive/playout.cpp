@@ -1,0 +1,72 @@
+#include "live/receive/playout.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace layercast::inline live {
+
+Playout::Playout(const LiveSession& session, Instant now)
+    : decoder_(session.announcement),
+      timeline_(session.timeline()),
+      window_(session.announcement.window),
+      listening_since_(now) {}
+
+void Playout::hear(ByteView datagram, Instant now) {
+  std::vector<DecodedLayer> layers = decoder_.receive(datagram);
+  const std::optional<HeardPacket>& packet = decoder_.last_heard();
+  if (!packet || packet->slot >= timeline_.slots() || packet->segment <= last_closed_) return;
+  if (!packet->is_verified && !held_.contains(packet->segment)) return;
+
+  Held& held =
+      held_.try_emplace(packet->segment, Held{now, {.segment = packet->segment}}).first->second;
+  held.report.packets = std::min(held.report.packets + 1, timeline_.slots());
+  if (packet->is_verified)
+    held.start =
+        std::min(held.start, now - timeline_.start_of_slot(timeline_.run_slot({0, packet->slot})));
+  if (layers.empty() || held.is_played || now > held.start + timeline_.deadline(0) + kGrace) return;
+  held.report.rendition = layers.back().layer;
+  held.report.decoded = now - held.start;
+  held.is_best = layers.back().layer == layers.back().layers;
+  held.bytes = std::move(layers.back().bytes);
+}
+
+PlayoutNews Playout::advance(Instant now, bool is_last) {
+  PlayoutNews news;
+  while (!held_.empty() && (is_last || is_over(held_.begin()->first, held_.begin()->second, now)))
+    close_first(now, news);
+  for (auto& [segment, held] : held_) {
+    if (held.is_played) continue;
+    if (!held.is_best || !follows_played(segment)) break;
+    play(held, now, news);
+  }
+  return news;
+}
+
+bool Playout::is_over(std::uint32_t segment, const Held& held, Instant now) const {
+  if (held_.rbegin()->first - segment >= window_) return true;
+  // A stale packet makes a segment seem to have begun late, and it must not hold up those after it.
+  Instant start = held.start;
+  for (const auto& later : held_) start = std::min(start, later.second.start);
+  const bool starts_player = !held.is_played && !follows_played(segment);
+  return now >=
+         start + timeline_.deadline(0) + kGrace + (starts_player ? kPlayerSlack : Duration());
+}
+
+void Playout::play(Held& held, Instant now, PlayoutNews& news) {
+  held.is_played = true;
+  held.report.played = now - held.start;
+  last_played_ = held.report.segment;
+  news.played.push_back({held.report.segment, held.report.rendition, std::move(held.bytes)});
+}
+
+void Playout::close_first(Instant now, PlayoutNews& news) {
+  auto first = held_.extract(held_.begin());
+  Held& held = first.mapped();
+  if (held.report.rendition > 0 && !held.is_played) play(held, now, news);
+  if (last_closed_) held.report.unheard_before = first.key() - *last_closed_ - 1;
+  last_closed_ = first.key();
+  // It is no loss to miss what was on air before one listened.
+  if (held.is_played || held.start >= listening_since_) news.reports.push_back(held.report);
+}
+
+}  // namespace layercast::inline live

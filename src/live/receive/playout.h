@@ -1,0 +1,86 @@
+// Decides which rendition of each segment is played, and when.
+//
+// A receiver shares no clock with the sender. Each signed packet names its slot, and so shows that
+// its segment began no later than that slot's time ago. The deadline counts from the earliest such
+// bound, so it is never taken to be sooner than it is.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "layercast/decoder.h"
+#include "live/session.h"
+#include "os/clock.h"
+
+namespace layercast::inline live {
+
+struct PlayedSegment {
+  std::uint32_t segment = 0;
+  std::uint32_t rendition = 0;  // From 1.
+  Bytes bytes;
+};
+
+struct ReceiveReport {
+  std::uint32_t segment = 0;
+  // Of so many segments just before it, no packet came.
+  std::uint32_t unheard_before = 0;
+  std::uint32_t rendition = 0;  // 0 for none.
+  std::uint32_t packets = 0;
+  // From its start on air, if it has a rendition.
+  Duration decoded{};
+  Duration played{};
+};
+
+struct PlayoutNews {
+  std::vector<PlayedSegment> played;
+  // A segment's report comes at its deadline, when all its packets are counted.
+  std::vector<ReceiveReport> reports;
+};
+
+// Segments come once and in order, each in the best rendition that was verified by its deadline.
+// One that cannot get better goes early. It holds no more than the decoder's window.
+class Playout {
+ public:
+  // For packets that the network held longer than others.
+  static constexpr Duration kGrace = std::chrono::milliseconds(10);
+  // A player starts its clock with the first segment, and again after a gap. Such a segment is held
+  // for this much past its deadline, so that those after it come before the player needs them.
+  static constexpr Duration kPlayerSlack = std::chrono::milliseconds(40);
+
+  // It plays the session's first stream.
+  Playout(const LiveSession& session, Instant now);
+
+  void hear(ByteView datagram, Instant now);
+  // What has become due. With `is_last`, all that it holds.
+  PlayoutNews advance(Instant now, bool is_last = false);
+
+  const PacketCounts& counts() const { return decoder_.counts(); }
+
+ private:
+  struct Held {
+    Instant start;
+    ReceiveReport report;
+    Bytes bytes;
+    bool is_best = false;
+    bool is_played = false;
+  };
+
+  bool follows_played(std::uint32_t segment) const {
+    return last_played_ && *last_played_ + 1 == segment;
+  }
+  bool is_over(std::uint32_t segment, const Held& held, Instant now) const;
+  void play(Held& held, Instant now, PlayoutNews& news);
+  void close_first(Instant now, PlayoutNews& news);
+
+  PacketDecoder decoder_;
+  Timeline timeline_;
+  std::uint32_t window_;
+  Instant listening_since_;
+  std::map<std::uint32_t, Held> held_;
+  std::optional<std::uint32_t> last_closed_;
+  std::optional<std::uint32_t> last_played_;
+};
+
+}  // namespace layercast::inline live

@@ -1,0 +1,52 @@
+// Cuts one encoder's MPEG-TS at each key frame.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "live/complaint.h"
+#include "live/media/demuxer.h"
+
+namespace layercast::inline live {
+
+// What to tell FFmpeg, so that each segment begins with a key frame.
+std::string key_frame_options(MediaTime segment);
+
+// Gives each group of pictures (GOP) with the sound that came meanwhile, as soon as the next key
+// frame begins. It takes any bytes, and holds at most one GOP.
+class Cutter {
+ public:
+  static constexpr std::size_t kMaxGopBytes = 64 << 20;
+
+  // Complaints call the input by `name`.
+  Cutter(std::string name, MediaTime segment, Complain complain);
+
+  std::vector<Clip> push(ByteView bytes);
+  // At the end of the stream.
+  std::vector<Clip> finish();
+
+ private:
+  void take(std::vector<Demuxed> found);
+  void take_tracks(std::vector<MediaTrack> tracks);
+  void take_key_frame(const KeyFrameStart& key);
+  void take_unit(MediaUnit unit);
+  void follow_time(MediaTime dts);
+  // Without the next key frame's time, the GOP ends one picture after its last.
+  void close(std::optional<MediaTime> next = std::nullopt);
+  void complain(const char* topic, const std::string& text, bool is_lasting);
+
+  std::string name_;
+  MediaTime segment_;
+  MediaTime longest_gop_;
+  Complain complain_;
+  Demuxer demuxer_;
+  std::optional<std::vector<MediaTrack>> tracks_;
+  std::optional<Clip> open_;
+  std::size_t open_bytes_ = 0;
+  std::optional<MediaTime> last_dts_;
+  MediaTime without_key_since_{};
+  std::vector<Clip> closed_;
+};
+
+}  // namespace layercast::inline live

@@ -1,0 +1,52 @@
+// Turns renditions of any sizes into packets, in the little time that a live segment has.
+//
+// Sizes that nobody planned for need a certificate, which takes too long to make for each segment.
+// So renditions are padded up to sizes that have one: the scenario's, or some that came before.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "core/base/bytes.h"
+#include "layercast/encoder.h"
+
+namespace layercast::inline live {
+
+using RenditionSizes = std::vector<std::uint32_t>;
+
+struct FittedSegment {
+  SentSegment sent;
+  // Renditions from this index on were dropped, to make room for the lower ones.
+  std::size_t first_dropped = 0;
+  // False if even the lowest alone is too large for its promise. It then has all the slots.
+  bool keeps_promises = true;
+};
+
+class Fitter {
+ public:
+  // The scenario foresees the sizes of so many `segments`.
+  Fitter(const BroadcastPlan& plan, std::uint32_t segments, const SecretKey& key);
+
+  const PacketEncoder& encoder() const { return strict_; }
+  // The scenario's largest segment.
+  const RenditionSizes& planned_sizes() const { return foreseen_.back(); }
+
+  // A rendition may be empty, but not all. Receivers get each with zeros after it.
+  FittedSegment fit(std::uint32_t segment, std::vector<Bytes> renditions);
+
+ private:
+  std::optional<SentSegment> within_promises(std::uint32_t segment,
+                                             const std::vector<Bytes>& renditions);
+  // The sizes to pad to, the most promising first.
+  std::vector<RenditionSizes> covers_of(const RenditionSizes& sizes) const;
+
+  PacketEncoder strict_;
+  PacketEncoder lenient_;
+  std::vector<RenditionSizes> foreseen_;  // By rising sum.
+  // The latest of the other sizes that were tried.
+  std::vector<RenditionSizes> certified_;
+  std::vector<RenditionSizes> refused_;
+};
+
+}  // namespace layercast::inline live

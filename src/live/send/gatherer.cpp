@@ -1,0 +1,220 @@
+#include "live/send/gatherer.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "live/send/cutter.h"
+
+namespace layercast::inline live {
+namespace {
+
+using namespace std::chrono_literals;
+
+// How far a rendition may be ahead of the leader, or behind it, and still be known as that.
+constexpr MediaTime kMostApart = 10s;
+
+MediaTime length_of(const std::deque<Clip>& gops) {
+  MediaTime length{};
+  for (const Clip& gop : gops) length += gop.length;
+  return length;
+}
+
+std::size_t memory_of(const std::deque<Clip>& gops) {
+  std::size_t bytes = 0;
+  for (const Clip& gop : gops) {
+    for (const MediaUnit& unit : gop.units) bytes += sizeof unit + unit.bytes.size();
+  }
+  return bytes;
+}
+
+MediaTime picture_time_of(const Clip& gop) {
+  return gop.length /
+         std::max<std::int64_t>(std::ranges::count_if(gop.units, &MediaUnit::is_picture), 1);
+}
+
+MediaTime distance_between(MediaTime one, MediaTime other) {
+  return std::chrono::abs(time_between(one, other));
+}
+
+}  // namespace
+
+Gatherer::Gatherer(std::size_t renditions, MediaTime segment, Complain complain)
+    : segment_(segment),
+      most_shift_(std::min<MediaTime>(segment * 9 / 20, 100ms)),
+      most_credit_(std::min<MediaTime>(segment / 3, 100ms)),
+      credit_(most_credit_),
+      complain_(std::move(complain)),
+      feeds_(renditions) {}
+
+void Gatherer::add(std::size_t rendition, Clip gop, Instant now) {
+  Feed& feed = feeds_[rendition];
+  feed.last_gop = now;
+  feed.is_stopped = false;
+  const MediaTime behind = time_between(gop.start, last_end_);
+  const bool went_without_it = feed.misses > 0 && behind > most_shift_ && behind < kMostApart;
+  if (went_without_it) return;
+  feed.gops.push_back(std::move(gop));
+  while (length_of(feed.gops) > 4 * segment_ + kMostApart ||
+         memory_of(feed.gops) > 2 * Cutter::kMaxGopBytes) {
+    feed.gops.pop_front();
+  }
+}
+
+void Gatherer::end(std::size_t rendition) { feeds_[rendition].has_ended = true; }
+
+bool Gatherer::wants(std::size_t rendition) const {
+  return length_of(feeds_[rendition].gops) < 3 * segment_;
+}
+
+bool Gatherer::is_finished() const {
+  return std::ranges::all_of(feeds_,
+                             [](const Feed& feed) { return feed.has_ended && feed.gops.empty(); });
+}
+
+std::optional<RenditionClips> Gatherer::take(Instant now) {
+  std::size_t leader = 0;
+  while (leader < feeds_.size() && !whole_segment_in(feeds_[leader])) ++leader;
+  if (leader == feeds_.size()) return std::nullopt;
+  // A lower rendition that comes takes the lead, and the wait for the others begins again.
+  if (!waiting_since_ || leader != waiting_leader_) waiting_since_ = now;
+  waiting_leader_ = leader;
+  const Instant since = *waiting_since_;
+
+  const Span led = whole_segment_in(feeds_[leader]).value();
+  const MediaTime start = feeds_[leader].gops[led.first].start;
+  const MediaTime end = feeds_[leader].gops[led.end - 1].end();
+  const MediaTime picture = picture_time_of(feeds_[leader].gops[led.first]);
+  std::vector<std::optional<Span>> spans;
+  for (const Feed& feed : feeds_) {
+    const std::size_t rendition = spans.size();
+    if (spans.emplace_back(rendition == leader ? led : match(feed, start, end, picture))) continue;
+    if (rendition < leader ? may_yet_lead(feed, now, since)
+                           : now < since + kPatience && may_yet_join(feed, end)) {
+      return std::nullopt;
+    }
+  }
+
+  RenditionClips clips(feeds_.size());
+  for (std::size_t rendition = 0; rendition < feeds_.size(); ++rendition) {
+    if (const std::optional<Span> span = spans[rendition]) {
+      clips[rendition] = cut_out(feeds_[rendition], *span);
+    } else {
+      leave_out(rendition, end);
+    }
+  }
+  waiting_since_.reset();
+  last_end_ = end;
+  const bool is_last = feeds_[leader].has_ended && feeds_[leader].gops.empty();
+  if (!is_last) count_length(time_between(start, end));
+  make_alike(clips, leader);
+  return clips;
+}
+
+std::optional<Gatherer::Span> Gatherer::whole_segment_in(const Feed& feed) const {
+  if (feed.gops.empty()) return std::nullopt;
+  // A key frame that is early by more than a picture is a change of scene. An encoder's clock may
+  // also run a little fast.
+  MediaTime length = std::min(credit_, picture_time_of(feed.gops.front())) + segment_ / 100;
+  for (std::size_t end = 1; end <= feed.gops.size(); ++end) {
+    length += feed.gops[end - 1].length;
+    const bool breaks_off =
+        end < feed.gops.size() ? !feed.gops[end - 1].leads_to(feed.gops[end]) : feed.has_ended;
+    if (length >= segment_ || breaks_off) return Span{0, end};
+  }
+  return std::nullopt;
+}
+
+std::optional<Gatherer::Span> Gatherer::match(const Feed& feed, MediaTime start, MediaTime end,
+                                              MediaTime picture) const {
+  const auto first = std::ranges::min_element(
+      feed.gops, {}, [&](const Clip& gop) { return distance_between(gop.start, start); });
+  if (first == feed.gops.end() || distance_between(first->start, start) > most_shift_)
+    return std::nullopt;
+  std::optional<Span> best;
+  // Its end is shifted as its start is. A key frame over a picture from there is a change of scene.
+  const MediaTime own_end = end + time_between(start, first->start);
+  MediaTime nearest = std::max(picture, picture_time_of(*first));
+  const auto from = static_cast<std::size_t>(first - feed.gops.begin());
+  for (std::size_t last = from; last < feed.gops.size(); ++last) {
+    if (last > from && !feed.gops[last - 1].leads_to(feed.gops[last])) break;
+    const MediaTime distance = distance_between(feed.gops[last].end(), own_end);
+    if (distance > nearest) continue;
+    nearest = distance;
+    best = Span{from, last + 1};
+  }
+  return best;
+}
+
+// However far behind it is, as long as its GOPs keep coming.
+bool Gatherer::may_yet_lead(const Feed& feed, Instant now, Instant since) const {
+  if (feed.has_ended || feed.is_stopped) return false;
+  const auto longest_gop = std::chrono::ceil<Duration>(segment_ * 3 / 2);
+  return now < since + kPatience ||
+         (feed.last_gop && now < *feed.last_gop + longest_gop + kPatience);
+}
+
+bool Gatherer::may_yet_join(const Feed& feed, MediaTime end) const {
+  if (feed.has_ended || feed.is_stopped) return false;
+  return feed.gops.empty() || time_between(end, feed.gops.back().end()) < most_shift_;
+}
+
+Clip Gatherer::cut_out(Feed& feed, Span span) {
+  Clip clip = std::move(feed.gops[span.first]);
+  for (std::size_t index = span.first + 1; index < span.end; ++index)
+    clip.append(std::move(feed.gops[index]));
+  for (std::size_t index = 0; index < span.end; ++index) feed.gops.pop_front();
+  feed.misses = 0;
+  return clip;
+}
+
+void Gatherer::leave_out(std::size_t rendition, MediaTime end) {
+  Feed& feed = feeds_[rendition];
+  std::erase_if(feed.gops,
+                [&](const Clip& gop) { return time_between(gop.start, end) > most_shift_; });
+  feed.is_stopped = true;
+  // One miss is usual where inputs are joined at different times.
+  if (++feed.misses < 2) return;
+  complain_(
+      {fmt::format("rendition {} missing", rendition + 1),
+       fmt::format("rendition {} is left out: it has stopped, it is over {} ms behind a lower "
+                   "one, or its key frames are at other times. Make all renditions with one "
+                   "ffmpeg, and give each the same -preset, -tune and {}",
+                   rendition + 1, kPatience / 1ms, key_frame_options(segment_))});
+}
+
+void Gatherer::make_alike(RenditionClips& clips, std::size_t leader) {
+  const Clip& leading = clips[leader].value();
+  const auto with_sound = std::ranges::find_if(
+      clips, [](const std::optional<Clip>& clip) { return clip && clip->tracks.size() > 1; });
+  for (std::size_t rendition = 0; rendition < clips.size(); ++rendition) {
+    std::optional<Clip>& clip = clips[rendition];
+    if (!clip) continue;
+    clip->start = leading.start;
+    clip->length = leading.length;
+    if (with_sound != clips.end()) clip->take_sound_of(with_sound->value());
+  }
+  for (std::size_t rendition = 0; rendition < clips.size(); ++rendition) {
+    std::optional<Clip>& clip = clips[rendition];
+    if (!clip || clip->tracks.front().type == leading.tracks.front().type) continue;
+    clip.reset();
+    complain_({fmt::format("rendition {} codec", rendition + 1),
+               fmt::format("rendition {} has another codec than rendition {}, and players cannot "
+                           "change between codecs: give each the same -c:v",
+                           rendition + 1, leader + 1),
+               true});
+  }
+}
+
+void Gatherer::count_length(MediaTime length) {
+  const bool is_too_long = length > segment_ + std::max(most_credit_, segment_ / 8);
+  credit_ = std::clamp(credit_ + length - segment_ + segment_ / 100, MediaTime(), most_credit_);
+  if (!is_too_long) return;
+  complain_({"segment length",
+             fmt::format("a segment of {} ms got {} ms of video, since no key frame was where it "
+                         "should end: give ffmpeg {}",
+                         segment_ / 1ms, length / 1ms, key_frame_options(segment_))});
+}
+
+}  // namespace layercast::inline live

@@ -1,0 +1,147 @@
+#include "live/send/live_sender.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+namespace layercast::inline live {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::int64_t unix_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+// The wall clock may be wrong, which only changes how many numbers are left out.
+std::optional<SegmentStart> start_of(const std::optional<UsedSegment>& last) {
+  if (!last) return std::nullopt;
+  constexpr std::int64_t kYearMs = std::chrono::years(1) / 1ms;
+  const std::int64_t now = unix_ms();
+  const std::chrono::milliseconds ago(now - std::clamp(last->unix_ms, now - kYearMs, now));
+  return SegmentStart{last->segment, BootClock::now() - ago};
+}
+
+}  // namespace
+
+LiveSender::LiveSender(Loop& loop, Parts parts)
+    : loop_(loop),
+      parts_(std::move(parts)),
+      frame_(parts_.plan.start(1)),
+      is_live_(!std::ranges::all_of(parts_.inputs, &OpenInput::is_file)),
+      gatherer_(parts_.inputs.size(), std::chrono::round<MediaTime>(frame_),
+                [this](const Complaint& complaint) { complain(complaint); }),
+      pacer_(frame_, is_live_, start_of(parts_.state.last)),
+      air_(loop, pacer_, parts_.socket, parts_.complain),
+      last_gathered_(BootClock::now()),
+      worker_(loop) {
+  for (const OpenInput& input : parts_.inputs) {
+    const auto on_gops = [this, rendition = inputs_.size()](std::vector<Clip> gops,
+                                                            bool has_ended) {
+      for (Clip& gop : gops) gatherer_.add(rendition, std::move(gop), BootClock::now());
+      if (has_ended) gatherer_.end(rendition);
+      step();
+    };
+    inputs_.emplace_back(
+        loop, input, std::chrono::round<MediaTime>(frame_),
+        [this](const Complaint& complaint) { complain(complaint); }, on_gops);
+  }
+  beat_ = loop.every(10ms, [this] { step(); });
+}
+
+void LiveSender::complain(const Complaint& complaint) const {
+  if (complaint.is_lasting && !has_begun_) throw BadInput(complaint.text);
+  parts_.complain(complaint);
+}
+
+void LiveSender::step() {
+  const Instant now = BootClock::now();
+  gather(now);
+  if (waiting_ && !is_preparing_) {
+    Waiting segment = std::exchange(waiting_, std::nullopt).value();
+    if (!is_live_ || pacer_.admits(segment.since)) {
+      begin(std::move(segment), now);
+    } else {
+      skip();
+    }
+  }
+  for (std::size_t index = 0; index < inputs_.size(); ++index) {
+    if (!parts_.inputs[index].is_file || gatherer_.wants(index)) inputs_[index].read_on();
+  }
+
+  if (!gatherer_.is_finished()) {
+    if (now - last_gathered_ > 2 * frame_ + 3s)
+      complain({"silence", fmt::format("no segment has come from the encoder for {} s",
+                                       (now - last_gathered_) / 1s)});
+  } else if (!has_begun_) {
+    throw BadInput(
+        "the input ended before its first key frame: it must be video in MPEG-TS, as from ffmpeg "
+        "-f mpegts");
+  } else if (!waiting_ && !is_preparing_ && !pacer_.next_due()) {
+    loop_.stop();
+  }
+}
+
+void LiveSender::gather(Instant now) {
+  while (is_live_ || (!waiting_ && !is_preparing_ && pacer_.has_begun_all(now))) {
+    std::optional<RenditionClips> clips = gatherer_.take(now);
+    if (!clips) return;
+    if (waiting_) skip();
+    waiting_ = Waiting{*std::move(clips), now};
+    last_gathered_ = now;
+    has_begun_ = true;
+  }
+}
+
+void LiveSender::skip() {
+  ++skipped_;
+  complain({"skipped",
+            "segments came faster than the air takes them, so the older ones are skipped. That "
+            "follows a stall. If it goes on, the input is not live: give ffmpeg -re, or name the "
+            "file itself with --in"});
+}
+
+void LiveSender::begin(Waiting segment, Instant now) {
+  is_preparing_ = true;
+  const auto prepared = std::make_shared<Prepared>();
+  worker_.submit(
+      [this, prepared, number = pacer_.next_number(now), clips = std::move(segment.clips)] {
+        *prepared = prepare(number, clips);
+      },
+      [this, prepared, since = segment.since] {
+        SendReport& report = prepared->report;
+        report.wait =
+            pacer_.schedule(report.segment, std::move(prepared->packets), BootClock::now()) - since;
+        report.skipped = std::exchange(skipped_, 0);
+        air_.wake();
+        parts_.report(report);
+        is_preparing_ = false;
+        step();
+      });
+}
+
+LiveSender::Prepared LiveSender::prepare(std::uint32_t segment, const RenditionClips& clips) {
+  SendReport report{.segment = segment};
+  std::vector<Bytes> renditions;
+  for (const std::optional<Clip>& clip : clips) {
+    renditions.push_back(clip ? packed_clip(*clip) : Bytes());
+    report.renditions.push_back({static_cast<std::uint32_t>(renditions.back().size()),
+                                 static_cast<std::uint32_t>(clip ? clip->picture_bytes() : 0)});
+  }
+  FittedSegment fitted = parts_.fitter.fit(segment, std::move(renditions));
+  for (std::size_t index = 0; index < clips.size(); ++index) {
+    report.renditions[index].is_sent = fitted.sent.is_sent[index];
+    report.renditions[index].is_dropped = clips[index] && index >= fitted.first_dropped;
+  }
+  report.plan = fitted.sent.plan;
+  report.keeps_promises = fitted.keeps_promises;
+  report.packets = fitted.sent.packets.size();
+  for (TimedPacket& packet : fitted.sent.packets) packet.air_time -= parts_.plan.start(segment);
+
+  // No packet leaves here before its number is safe from being used again.
+  parts_.state.last = UsedSegment{segment, report.plan, unix_ms()};
+  parts_.state_file.save(parts_.state);
+  return {std::move(report), std::move(fitted.sent.packets)};
+}
+
+}  // namespace layercast::inline live

@@ -1,0 +1,140 @@
+#include "live/session.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include <cmath>
+
+#include "core/coding/plan.h"
+#include "live/hex.h"
+#include "results/export/json.h"
+
+namespace layercast::inline live {
+namespace {
+
+using Json = nlohmann::json;
+
+// It also stands for the packets' and the clips' formats.
+constexpr unsigned kSessionFormat = 1;
+constexpr const char* kFormatKey = "layercast_session";
+constexpr std::size_t kMaxSessionBytes = 64 << 10;
+constexpr std::uint32_t kMaxWindow = 1 << 20;
+
+class SessionReader {
+ public:
+  explicit SessionReader(const std::string& name) : name_(name) {}
+
+  LiveSession read(const Json& json) const {
+    if (!json.contains(kFormatKey))
+      throw BadInput(name_ + " is not a session: name the --session of `layercast send`");
+    refuse_newer_format(name_, json.at(kFormatKey).get<double>(), kSessionFormat);
+    LiveSession session{.name = json.at("name").get<std::string>(),
+                        .url = json.at("url").get<std::string>()};
+    Announcement& announcement = session.announcement;
+    if (!from_hex(json.at("public_key").get<std::string>(), announcement.public_key))
+      refuse("public_key");
+    announcement.window = whole(json, "window", 1, kMaxWindow);
+    std::uint32_t room = kMaxLayers;
+    for (const Json& stream : json.at("streams")) {
+      announcement.streams.push_back({stream.at("name").get<std::string>(),
+                                      whole(stream, "layers", 1, room),
+                                      stream.at("renditions").get<bool>()});
+      room -= announcement.streams.back().layers;
+    }
+    if (announcement.streams.empty()) refuse("streams");
+
+    const std::uint32_t segment_ms = whole(json, "segment_ms", 1, kMaxSegmentMs);
+    session.frame = {whole(json, "budget", 1, kMaxBudget), static_cast<double>(segment_ms),
+                     std::nullopt};
+    if (const auto air = json.find("air"); air != json.end()) {
+      const double period_ms = number(*air, "period_ms", kMinIntervalMs, kMaxIntervalMs);
+      session.frame.air = AirWindows{period_ms, number(*air, "on_ms", kMinIntervalMs, period_ms)};
+    }
+    session.deadline_ms = whole(json, "deadline_ms", 0, kMaxDeadlineMs);
+    session.spread = {
+        whole(json, "spread_ms", 0, longest_spread_ms(session.deadline_ms, segment_ms)),
+        whole(json, "spread_edge", 0, kMaxEdgePercent)};
+    return session;
+  }
+
+ private:
+  [[noreturn]] void refuse(const char* key) const {
+    throw BadInput(
+        fmt::format("{} is damaged at \"{}\": get it from the sender again", name_, key));
+  }
+
+  double number(const Json& table, const char* key, double least, double most) const {
+    const auto value = table.at(key).get<double>();
+    if (value < least || value > most) refuse(key);
+    return value;
+  }
+
+  std::uint32_t whole(const Json& table, const char* key, std::uint32_t least,
+                      std::uint32_t most) const {
+    const double value = number(table, key, least, most);
+    if (value != std::floor(value)) refuse(key);
+    return static_cast<std::uint32_t>(value);
+  }
+
+  const std::string& name_;
+};
+
+// Discarded if it is no JSON.
+Json json_in(std::string_view text) {
+  return Json::parse(text, nullptr, /*allow_exceptions=*/false);
+}
+
+}  // namespace
+
+LiveSession session_for(const Scenario& scenario, std::string url, Announcement announcement) {
+  return {scenario.name,     std::move(url),    std::move(announcement),
+          scenario.timing(), scenario.spread(), scenario.deadline_ms};
+}
+
+std::string session_text(const LiveSession& session) {
+  nlohmann::ordered_json streams = nlohmann::ordered_json::array();
+  for (const StreamLayout& stream : session.announcement.streams)
+    streams.push_back(
+        {{"name", stream.name}, {"layers", stream.layers}, {"renditions", stream.renditions}});
+  nlohmann::ordered_json json{{kFormatKey, kSessionFormat},
+                              {"name", session.name},
+                              {"url", session.url},
+                              {"public_key", to_hex(session.announcement.public_key)},
+                              {"window", session.announcement.window},
+                              {"streams", streams},
+                              {"budget", session.frame.slots},
+                              {"segment_ms", std::lround(session.frame.segment_ms)},
+                              {"deadline_ms", session.deadline_ms},
+                              {"spread_ms", session.spread.ms},
+                              {"spread_edge", session.spread.edge_percent}};
+  if (const auto& air = session.frame.air)
+    json["air"] = {{"period_ms", air->period_ms}, {"on_ms", air->on_ms}};
+  return json_text(json, 2) + "\n";
+}
+
+LiveSession parse_session(std::string_view text, const std::string& name) {
+  try {
+    return SessionReader(name).read(json_in(text));
+  } catch (const Json::exception& error) {
+    throw BadInput(
+        fmt::format("{} is damaged: get it from the sender again ({})", name, error.what()));
+  }
+}
+
+LiveSession read_session(const Path& file) {
+  return parse_session(read_file(file, kMaxSessionBytes), file.string());
+}
+
+void refuse_foreign_session_file(const Path& file) {
+  if (!std::filesystem::exists(file)) return;
+  if (std::filesystem::is_regular_file(file) &&
+      std::filesystem::file_size(file) <= kMaxSessionBytes) {
+    const std::string text = read_file(file, kMaxSessionBytes);
+    if (text.empty() || json_in(text).contains(kFormatKey)) return;
+  }
+  throw BadInput(file.string() +
+                 " is there and is not a session, so it is left alone: name another --session");
+}
+
+}  // namespace layercast::inline live

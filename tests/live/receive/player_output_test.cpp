@@ -1,0 +1,46 @@
+#include "live/receive/player_output.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include "live/made_up_video.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(PlayersOutput, APlayerThatPausesLosesWholeSegmentsAndPlaysOn) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe2(ends.data(), O_CLOEXEC), 0);
+  const Descriptor reading(ends[0]);
+  const Descriptor writing(ends[1]);
+  Loop loop;
+  Complaints complaints;
+  PlayerOutput output(loop, writing, "the pipe", 1s, complaints.complainer());
+  const auto write = [&](std::uint32_t segment) {
+    output.write(segment, made_up_clip({.start = 2s + 1s * segment, .most_bytes = 20'000}));
+  };
+  for (std::uint32_t segment = 0; segment < 40; ++segment) write(segment);
+  EXPECT_THAT(complaints.text, testing::HasSubstr("does not read"));
+
+  BytePort player(loop, reading, "the pipe");
+  Demuxer demuxer;
+  std::size_t units = 0;
+  const auto has_read_all = [&] {
+    while (const std::optional<ByteView> bytes = player.read())
+      units += only<MediaUnit>(demuxer.push(*bytes)).size();
+    return output.has_written_all();
+  };
+  ASSERT_TRUE(loop.run_until(has_read_all, 1min));
+  write(40);
+  ASSERT_TRUE(loop.run_until(has_read_all, 1min));
+  EXPECT_EQ(units % 30, 0);
+  EXPECT_THAT(units / 30, testing::AllOf(testing::Ge(14), testing::Lt(20)));
+  EXPECT_EQ(demuxer.holes() + demuxer.stray_bytes(), 0);
+}
+
+}  // namespace
+}  // namespace layercast

@@ -1,0 +1,131 @@
+#include "live/receive/playout.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "layercast/encoder.h"
+#include "live/three_renditions.h"
+#include "support/made_up_segment.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+constexpr Duration kDeadline = 2s + Playout::kGrace;
+
+class Playing : public testing::Test {
+ protected:
+  using Hears = std::function<bool(const TimedPacket&)>;
+
+  static Hears only_renditions_to(std::uint32_t top) {
+    return [top](const TimedPacket& packet) { return packet.layer <= top; };
+  }
+
+  std::vector<Bytes> renditions_of(std::uint32_t segment) const {
+    std::vector<Bytes> renditions;
+    for (const std::uint32_t size : plan.layer_bytes(0))
+      renditions.push_back(random_bytes(size, segment));
+    return renditions;
+  }
+
+  void send(std::uint32_t segment, Duration start, const Hears& hears = only_renditions_to(3)) {
+    for (TimedPacket& packet : encoder.encode(segment, renditions_of(segment))) {
+      packet.air_time -= plan.start(segment);
+      if (hears(packet)) air.emplace(start + packet.air_time, packet.bytes);
+    }
+  }
+
+  // In steps of a millisecond.
+  void listen(Duration from = 0s) {
+    Playout playout(session_for(state->planner.scenario(), "", encoder.announcement()),
+                    Instant(from));
+    auto packet = air.lower_bound(from);
+    for (Duration now = from; now < air.rbegin()->first + 3s; now += 1ms) {
+      for (; packet != air.end() && packet->first <= now; ++packet)
+        playout.hear(packet->second, Instant(packet->first));
+      const PlayoutNews news = playout.advance(Instant(now));
+      for (const PlayedSegment& played : news.played) {
+        EXPECT_EQ(played.bytes, renditions_of(played.segment)[played.rendition - 1]);
+        order.push_back(std::to_string(played.segment) + ":" + std::to_string(played.rendition));
+        times[played.segment] = now;
+      }
+      for (const ReceiveReport& report : news.reports) reports[report.segment] = report;
+    }
+  }
+
+  std::shared_ptr<BroadcastPlan::State> state =
+      std::make_shared<BroadcastPlan::State>(three_renditions());
+  BroadcastPlan plan{state};
+  PacketEncoder encoder{plan, {1}};
+  std::multimap<Duration, Bytes> air;
+  std::vector<std::string> order;
+  std::map<std::uint32_t, Duration> times;
+  std::map<std::uint32_t, ReceiveReport> reports;
+};
+
+TEST_F(Playing, GivesTheBestAtTheDeadlineOrAsSoonAsItCannotGetBetter) {
+  send(0, 0s);
+  send(1, 1s, only_renditions_to(1));
+  send(2, 2s, only_renditions_to(2));
+  send(3, 3s);
+  send(4, 4s);
+  listen();
+  EXPECT_THAT(order, ElementsAre("0:3", "1:1", "2:2", "3:3", "4:3"));
+  EXPECT_EQ(times[0], kDeadline + Playout::kPlayerSlack);
+  EXPECT_EQ(times[1], 1s + kDeadline);
+  EXPECT_EQ(times[2], 2s + kDeadline);
+  EXPECT_LT(times[4], 4s + 1500ms);
+  EXPECT_EQ(reports[4].packets, 130);
+}
+
+TEST_F(Playing, KnowsTheDeadlineThoughTheFirstPacketsAreLostAndTheSenderWasLate) {
+  send(0, 0s);
+  send(1, 1300ms,
+       [](const TimedPacket& packet) { return packet.layer == 1 && packet.air_time > 300ms; });
+  listen();
+  EXPECT_THAT(order, ElementsAre("0:3", "1:1"));
+  EXPECT_EQ(times[1], 1300ms + kDeadline);
+}
+
+TEST_F(Playing, CountsAGapAndGivesThePlayerSlackAfterIt) {
+  send(0, 0s);
+  send(1, 1s, [](const TimedPacket& packet) { return packet.air_time < 50ms; });
+  send(5, 5s);
+  listen();
+  EXPECT_THAT(order, ElementsAre("0:3", "5:3"));
+  EXPECT_EQ(reports.at(1).rendition, 0);
+  EXPECT_EQ(reports[5].unheard_before, 3);
+  EXPECT_EQ(times[5], 5s + kDeadline + Playout::kPlayerSlack);
+}
+
+TEST_F(Playing, JoinsAtAnyTimeAndCallsNothingLostThatWentBefore) {
+  for (std::uint32_t segment = 0; segment < 4; ++segment) send(segment, segment * 1s);
+  listen(2350ms);
+  EXPECT_EQ(order.back(), "3:3");
+  for (const auto& [segment, report] : reports) EXPECT_GT(report.rendition, 0) << segment;
+}
+
+TEST_F(Playing, ReplaysAndLatePacketsChangeNothing) {
+  send(0, 0s, only_renditions_to(1));
+  send(1, 1s);
+  send(2, 2s, only_renditions_to(2));
+  send(0, 2100ms);
+  send(1, 3500ms);
+  listen();
+  EXPECT_THAT(order, ElementsAre("0:1", "1:3", "2:2"));
+  EXPECT_EQ(times[2], 2s + kDeadline);
+}
+
+TEST_F(Playing, AStalePacketHoldsNothingUp) {
+  send(1, 0s, only_renditions_to(1));
+  send(0, 1500ms, [](const TimedPacket& packet) { return packet.air_time < 50ms; });
+  listen();
+  EXPECT_EQ(times.at(1), kDeadline + Playout::kPlayerSlack);
+}
+
+}  // namespace
+}  // namespace layercast

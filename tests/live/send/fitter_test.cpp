@@ -1,0 +1,79 @@
+#include "live/send/fitter.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "layercast/decoder.h"
+#include "live/three_renditions.h"
+#include "support/made_up_segment.h"
+
+namespace layercast {
+namespace {
+
+using testing::ElementsAre;
+
+class Fitting : public testing::Test {
+ protected:
+  // Also checks that each rendition that is sent comes out whole, with only zeros after it.
+  FittedSegment fit(const RenditionSizes& sizes) {
+    std::vector<Bytes> renditions;
+    for (const std::uint32_t size : sizes) renditions.push_back(random_bytes(size, size));
+    FittedSegment fitted = fitter.fit(7, renditions);
+    for (std::uint32_t index = 0; index < sizes.size(); ++index) {
+      PacketDecoder decoder(fitter.encoder().announcement());
+      Bytes decoded;
+      for (const TimedPacket& packet : fitted.sent.packets) {
+        if (packet.layer != index + 1) continue;
+        for (DecodedLayer& layer : decoder.receive(packet.bytes)) decoded = std::move(layer.bytes);
+      }
+      EXPECT_EQ(decoded.size() >= std::max(sizes[index], 1U), fitted.sent.is_sent[index]);
+      renditions[index].resize(decoded.size());
+      EXPECT_EQ(decoded, renditions[index]);
+    }
+    return fitted;
+  }
+
+  BroadcastPlan plan{std::make_shared<BroadcastPlan::State>(three_renditions())};
+  Fitter fitter{plan, 1, {1}};
+};
+
+TEST_F(Fitting, SendsSmallerRenditionsAsTheScenariosOwn) {
+  const SentSegment planned = fit({1000, 2000, 4000}).sent;
+  const SentSegment smaller = fit({1, 1999, 700}).sent;
+  EXPECT_THAT(smaller.is_sent, ElementsAre(true, true, true));
+  EXPECT_TRUE(std::ranges::equal(planned.packets, smaller.packets, {}, &TimedPacket::layer,
+                                 &TimedPacket::layer));
+}
+
+TEST_F(Fitting, LetsOneRenditionUseWhatAnotherLeaves) {
+  EXPECT_THAT(fit({2200, 2000, 1000}).sent.is_sent, ElementsAre(true, true, true));
+}
+
+TEST_F(Fitting, DropsFromTheTopAndNeverTheLowest) {
+  EXPECT_THAT(fit({1000, 2000, 9000}).sent.is_sent, ElementsAre(true, true, false));
+  EXPECT_THAT(fit({3000, 2000, 4000}).sent.is_sent, ElementsAre(true, true, false));
+  EXPECT_THAT(fit({1000, 2000, 2'000'000}).sent.is_sent, ElementsAre(true, true, false));
+  const FittedSegment lowest = fit({1000, 11000, 100});
+  EXPECT_THAT(lowest.sent.is_sent, ElementsAre(true, false, false));
+  EXPECT_EQ(lowest.first_dropped, 1);
+  EXPECT_TRUE(lowest.keeps_promises);
+  EXPECT_THAT(fit({1000, 2000, 4000}).sent.is_sent, ElementsAre(true, true, true));
+}
+
+TEST_F(Fitting, SaysWhenTheLowestAloneBreaksItsPromise) {
+  const FittedSegment weak = fit({11000, 2000, 4000});
+  EXPECT_THAT(weak.sent.is_sent, ElementsAre(true, false, false));
+  EXPECT_FALSE(weak.keeps_promises);
+  const FittedSegment hopeless = fit({20000, 2000, 4000});
+  EXPECT_TRUE(hopeless.sent.packets.empty());
+  EXPECT_FALSE(hopeless.keeps_promises);
+}
+
+TEST_F(Fitting, SendsTheRestWhenAnEncoderIsAway) {
+  EXPECT_THAT(fit({0, 2000, 4000}).sent.is_sent, ElementsAre(false, true, true));
+  EXPECT_THAT(fit({1000, 0, 4000}).sent.is_sent, ElementsAre(true, false, true));
+  EXPECT_THAT(fit({0, 2000, 0}).sent.is_sent, ElementsAre(false, true, false));
+}
+
+}  // namespace
+}  // namespace layercast

@@ -1,0 +1,172 @@
+#include "live/send/gatherer.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "live/made_up_video.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+class Gathering : public testing::Test {
+ protected:
+  void add(std::size_t rendition, MediaTime start, int pictures = 25) {
+    gatherer.add(rendition, made_up_clip({.start = start, .pictures = pictures, .seed = rendition}),
+                 now);
+  }
+
+  // As "2000+1000:1-", for its start, its length, and the renditions that it has.
+  std::string take() {
+    const std::optional<RenditionClips> clips = gatherer.take(now);
+    if (!clips) return "";
+    std::string times;
+    std::string renditions;
+    for (const std::optional<Clip>& clip : *clips) {
+      renditions += clip ? std::to_string(renditions.size() + 1) : "-";
+      if (clip)
+        times = std::to_string(clip->start / 1ms) + "+" + std::to_string(clip->length / 1ms);
+    }
+    return times + ":" + renditions;
+  }
+
+  Complaints complaints;
+  Gatherer gatherer{2, 1s, complaints.complainer()};
+  Instant now;
+};
+
+TEST_F(Gathering, GivesAllRenditionsTheLowestsTimeAndSound) {
+  const Clip low = made_up_clip({});
+  gatherer.add(1, made_up_clip({.start = 2080ms, .seed = 2}), now);
+  EXPECT_EQ(take(), "");
+  gatherer.add(0, low, now);
+  const RenditionClips clips = gatherer.take(now).value();
+  EXPECT_EQ(clips[0], low);
+  const Clip& high = clips[1].value();
+  EXPECT_EQ(high.start, low.start);
+  ASSERT_EQ(high.units.size(), low.units.size());
+  for (std::size_t index = 0; index < low.units.size(); ++index)
+    EXPECT_EQ(high.units[index] == low.units[index], !low.units[index].is_picture());
+}
+
+TEST_F(Gathering, TakesTheSoundOfAHigherOneIfTheLowestHasNone) {
+  gatherer.add(0, made_up_clip({.has_sound = false}), now);
+  add(1, 2s);
+  const Clip low = gatherer.take(now).value()[0].value();
+  EXPECT_EQ(low.tracks, (std::vector{kH264, kAac}));
+  EXPECT_EQ(low.units.size(), 30);
+}
+
+TEST_F(Gathering, KeepsAChangeOfSceneWithinItsSegment) {
+  for (int cut = 1; cut < 24; ++cut) {
+    const MediaTime start = 1s * cut;
+    add(1, start);
+    add(0, start, cut);
+    EXPECT_EQ(take(), "");
+    add(0, start + kPicture * cut, 25 - cut);
+    EXPECT_EQ(take(), std::to_string(cut) + "000+1000:12");
+  }
+  EXPECT_EQ(complaints.text, "");
+}
+
+TEST(GatheringAtAnyRate, EachForcedKeyFrameEndsASegment) {
+  for (const MediaTime picture :
+       {MediaTime(3003), MediaTime(3750), MediaTime(1500), MediaTime(6000)}) {
+    for (const MediaTime segment : {MediaTime(200ms), MediaTime(500ms), MediaTime(1s)}) {
+      Complaints complaints;
+      Gatherer gatherer(1, segment, complaints.complainer());
+      const auto key = [&](int number) {
+        return (segment * number + picture - MediaTime(1)) / picture;
+      };
+      for (int number = 3; number < 1200; ++number) {
+        Clip gop = made_up_clip({.start = picture * key(number),
+                                 .pictures = static_cast<int>(key(number + 1) - key(number)),
+                                 .most_bytes = 1});
+        gop.length = picture * (key(number + 1) - key(number));
+        gatherer.add(0, gop, {});
+        ASSERT_TRUE(gatherer.take({}))
+            << picture.count() << " " << segment.count() << " " << number;
+      }
+      EXPECT_EQ(complaints.text, "");
+    }
+  }
+}
+
+TEST_F(Gathering, WaitsOnceForARenditionThatStopsAndTakesItBack) {
+  add(0, 2s);
+  EXPECT_EQ(take(), "");
+  now += Gatherer::kPatience;
+  EXPECT_EQ(take(), "2000+1000:1-");
+  add(0, 3s);
+  EXPECT_EQ(take(), "3000+1000:1-");
+  EXPECT_THAT(complaints.text, HasSubstr("rendition 2 is left out"));
+  add(1, 3s);
+  add(0, 4s);
+  EXPECT_EQ(take(), "");
+  add(1, 4s);
+  EXPECT_EQ(take(), "4000+1000:12");
+}
+
+TEST_F(Gathering, WaitsForTheLowestWhileItRunsAndNeverRepeatsItsPast) {
+  add(0, 2s);
+  add(1, 2s);
+  EXPECT_EQ(take(), "2000+1000:12");
+  add(1, 3s);
+  EXPECT_EQ(take(), "");
+  now += 1900ms;
+  EXPECT_EQ(take(), "");
+  now += 100ms;
+  EXPECT_EQ(take(), "3000+1000:-2");
+  add(1, 4s);
+  EXPECT_EQ(take(), "4000+1000:-2");
+  add(0, 3s);
+  add(0, 4s);
+  add(1, 5s);
+  EXPECT_EQ(take(), "");
+  add(0, 5s);
+  EXPECT_EQ(take(), "5000+1000:12");
+}
+
+TEST_F(Gathering, LeavesOutARenditionWhoseKeyFramesAreElsewhere) {
+  for (int second = 2; second < 6; ++second) {
+    add(1, 1s * second + 400ms);
+    add(0, 1s * second);
+    EXPECT_EQ(take(), std::to_string(second) + "000+1000:1-");
+    now += 1s;
+  }
+  EXPECT_THAT(complaints.text, HasSubstr("-force_key_frames"));
+}
+
+TEST_F(Gathering, GoesOnWhenAllEncodersStartAgain) {
+  for (const MediaTime start : {MediaTime(6s), MediaTime(2s)}) {
+    add(0, start, start == 6s ? 10 : 25);
+    add(1, start, start == 6s ? 10 : 25);
+  }
+  EXPECT_EQ(take(), "6000+400:12");
+  EXPECT_EQ(take(), "2000+1000:12");
+}
+
+TEST_F(Gathering, RefusesTwoCodecs) {
+  Clip other = made_up_clip({});
+  other.tracks[0].type = 0x24;
+  add(0, 2s);
+  gatherer.add(1, other, now);
+  EXPECT_EQ(take(), "2000+1000:1-");
+  EXPECT_TRUE(complaints.has_lasting);
+}
+
+TEST_F(Gathering, GivesTheLastPicturesAtTheEnd) {
+  add(0, 2s, 5);
+  add(1, 2s, 5);
+  EXPECT_EQ(take(), "");
+  gatherer.end(0);
+  gatherer.end(1);
+  EXPECT_FALSE(gatherer.is_finished());
+  EXPECT_EQ(take(), "2000+200:12");
+  EXPECT_TRUE(gatherer.is_finished());
+}
+
+}  // namespace
+}  // namespace layercast
