@@ -31,8 +31,7 @@ foreach(folder
     os results study/simulation study/sweep video
     cluster/layout cluster/net cluster/node cluster/feed cluster/store
     cluster/receiver cluster/standins cluster/collector cluster/evidence cluster/tower cluster/host
-    cluster/control
-    web cli)
+    cluster/control live web cli)
   add_subdirectory(src/${folder})
 endforeach()
 add_subdirectory(bench)
