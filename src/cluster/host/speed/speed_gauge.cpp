@@ -40,16 +40,19 @@ void SpeedGauge::note(const MachineLook& look) {
   yardsticks_[0] = look.yardstick;
 
   open_cores_ = look.cores;
+  bool has_idled = true;
   if (last_ && last_->open && look.open) {
-    const double open = to_seconds(*look.open - *last_->open) / to_seconds(look.at - last_->at);
-    open_cores_ = std::clamp(open, 0.0, look.cores);
+    const double seconds = to_seconds(look.at - last_->at);
+    open_cores_ = std::clamp(to_seconds(*look.open - *last_->open) / seconds, 0.0, look.cores);
+    has_idled = look.idle > last_->idle;
   }
   last_ = look;
 
   has_rivals_ = open_cores_ < kUndisturbedShare * std::min(look.cores, room_.cores * hosts_here_);
   if (shares_cores()) {
     cores_won_ = kShareWonUntried * look.cores;
-  } else if (!has_rivals_) {  // The next may be of another kind.
+  } else if (!has_rivals_ && has_idled) {
+    // They are gone, and not just waiting behind busy receivers. The next may be of another kind.
     cores_won_ = 0;
     contested_at_.reset();
   }

@@ -20,6 +20,7 @@ struct MachineLook {
   // The time on the CPUs so far that was idle or went to hosts and receivers, if the kernel tells.
   std::optional<Duration> open;
   Duration yardstick{};  // From Yardstick::time().
+  Duration idle{};       // The part of `open` that was.
 };
 
 class SpeedGauge {

@@ -4,6 +4,7 @@
 #include <array>
 #include <span>
 
+#include "core/base/random.h"
 #include "os/thread_usage.h"
 
 namespace layercast::inline host {
@@ -13,6 +14,7 @@ namespace {
 constexpr std::uint32_t kPackets = 256;
 constexpr std::size_t kLines = 16;
 constexpr std::size_t kPacketBytes = kLines * kCacheLine;
+constexpr std::uint32_t kDraws = 8000;
 constexpr std::size_t kRounds = 5;
 
 }  // namespace
@@ -27,12 +29,17 @@ Yardstick::Yardstick() : packets_(kPackets * kPacketBytes, 1), sum_(kPacketBytes
   key_.packets.assign(kPackets, {1, 1});
 }
 
-// A phone's time goes to sums, products and the hash.
+// A phone's time goes to sums, products and the hash, and to scalar work such as its draws. A busy
+// other thread of the core slows the first three less than it does a phone, and the last more.
 void Yardstick::round() {
   kernel_.add(sum_.data(), terms_, kLines);
   kernel_.combine(sum_.data(), terms_, 1, kLines);
   HashState state{};
   kernel_.hash->absorb(packets_.data(), places_, kLines, key_, state);
+  Random random(Stream::kLosses, {hits_});
+  std::uint64_t hits = 0;
+  for (std::uint32_t draw = 0; draw < kDraws; ++draw) hits += random.next() >> 61U == 0 ? 1 : 0;
+  hits_ = hits;
 }
 
 Duration Yardstick::time() {

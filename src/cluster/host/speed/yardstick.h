@@ -29,6 +29,7 @@ class Yardstick {
   std::vector<Term> terms_;
   std::vector<Place> places_;
   HashKey key_;
+  std::uint64_t hits_ = 0;  // So that the draws are really made.
 };
 
 }  // namespace layercast::inline host

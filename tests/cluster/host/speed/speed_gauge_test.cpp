@@ -74,11 +74,14 @@ TEST_F(Gauge, AgainstNeighboursItGoesByTheContestWhateverItsReceiversUse) {
   EXPECT_TRUE(gauge->needs_a_contest(look.at));
 }
 
-TEST_F(Gauge, AContestSaysNothingOfLaterNeighbours) {
+TEST_F(Gauge, AContestHoldsUntilItsNeighboursAreGone) {
   begin(100);
   after(1, 0);
   gauge->note_contest(2, look.at);
   EXPECT_EQ(after(1, 0), 10'000);
+  after(1, 2);
+  EXPECT_EQ(after(1, 0), 10'000);
+  look.idle += 100ms;
   after(1, 2);
   EXPECT_NEAR(after(1, 0.2), 1000, 1);
   EXPECT_TRUE(gauge->needs_a_contest(look.at));
