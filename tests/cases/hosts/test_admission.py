@@ -115,19 +115,19 @@ def keep_busy(core, processes, seconds):
     subprocess.run(list(map(str, [*on_core(core), "sh", "-c", f"{loops}; wait"])), check=True)
 
 
-def fitted_to_two_hosts(spread_ms):
+def fitted_to_two_hosts(*more, spread_ms):
     """Each has a core of its own."""
     cores = {"host-1": on_core(0), "host-2": on_core(1)}
     cluster = bare_cluster(2, prefix=lambda name: cores.get(name, on_core(2)))
     options = "--phones=2000000", "--fit", "--segments=3", "--receivers-per-host=1"
     settings = sets(budget=1040, spread_ms=spread_ms)
-    return cluster.run("run", *options, *settings, scenario=KESTREL).on_air()
+    return cluster.run("run", *options, *settings, *more, scenario=KESTREL).on_air()
 
 
 @fault_case("KA10", cores=3)
 def test_a_brief_gap_in_a_cores_time_costs_nothing():
     """Busy processes stand in for a hypervisor that takes the core away."""
-    run = fitted_to_two_hosts(spread_ms=950)
+    run = fitted_to_two_hosts("--stand-ins=never", spread_ms=950)
     for opening in (1, 2):
         run.at(opening)
         keep_busy(0, processes=40, seconds=0.15)
