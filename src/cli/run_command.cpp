@@ -160,9 +160,9 @@ class RunCommand : public Command {
   Scenario smaller_crowd(const Scenario& scenario, std::uint32_t phones_that_fit,
                          const Shortage& refusal, double sure_share = kSureShare) const {
     // Advice must also hold when all machines are timed again.
-    const std::uint32_t phones = fit_ && sure_share > kSureShare
-                                     ? round_number(phones_that_fit * sure_share, 1000)
-                                     : round_number(phones_that_fit * kSureShare, 100);
+    const double share = fit_ ? sure_share : std::min(sure_share, kSureShare);
+    const std::uint32_t phones =
+        round_number(phones_that_fit * share, share == kSureShare ? 100 : 1000);
     if (phones < scenario.groups.size()) refuse(refusal);
     const std::string problem = fmt::format("this {} cannot carry {} phones: {}", carrier(),
                                             scenario.phones(), refusal.limit);

@@ -223,7 +223,7 @@ void leave_spare_room(Dealing& dealing, std::span<const ClusterMachine> machines
       all > 0 && has_hosts_apart(machines)) {
     const double largest = std::ranges::max(of_machines);
     const double staying = std::min(all, left.phones / StandInRules().fill);
-    dealing.sure_share = 1 - (1 - kSureShare) * largest / std::max(staying, largest);
+    dealing.sure_share = 1 - largest / 2 / std::max(staying, largest);
   }
 }
 

@@ -22,8 +22,8 @@ struct Dealing : Shortage {
   std::vector<HostRoom> rooms;  // Empty without stand-ins.
 
   std::uint32_t phones_that_fit = 0;
-  // Of those, what still fits if one machine was timed at a lucky moment. Without stand-ins, the
-  // others cannot make up for it.
+  // Of those, what still fits if a machine has only half the speed at which it was timed. With
+  // stand-ins, the others make up for that.
   double sure_share = kSureShare;
   Duration extra_head_start{};  // The most that a machine needs.
 };

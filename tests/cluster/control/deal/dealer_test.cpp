@@ -339,13 +339,13 @@ TEST_F(Dealer, OfAFewMachinesOneMayBeLostAndAnotherTimedByLuck) {
   add_machines(2, 1, 20'000);
   deal(100'000);
   EXPECT_NEAR(dealing.phones_that_fit / all_room(), 0.475, 0.001);
-  EXPECT_DOUBLE_EQ(dealing.sure_share, kSureShare);
+  EXPECT_DOUBLE_EQ(dealing.sure_share, 0.5);
   EXPECT_THAT(dealing.limit, testing::HasSubstr("1 of its 2 machines lost"));
 
   choice.survive = 0;
   deal(100'000);
   EXPECT_NEAR(dealing.phones_that_fit / all_room(), 0.855, 0.01);
-  EXPECT_NEAR(dealing.sure_share, 0.8, 0.001);
+  EXPECT_NEAR(dealing.sure_share, 0.75, 0.001);
 }
 
 TEST_F(Dealer, OneMachineCannotSurviveItsLossButItsHostsCan) {
