@@ -28,6 +28,8 @@ struct Announcement {
   std::uint32_t window = 1;
   // In the scenario's order. A receiver may leave it empty for one stream of layers.
   std::vector<StreamLayout> streams{};
+  // The run of a cluster whose packets these are. 0 for those of a PacketEncoder.
+  std::uint64_t run = 0;
 
   bool operator==(const Announcement&) const = default;
 };

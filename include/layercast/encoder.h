@@ -84,6 +84,12 @@ class PacketEncoder {
   SentSegment encode_segment(std::uint32_t segment,
                              std::span<const std::vector<std::uint8_t>> layers) const;
 
+  // encode_segment() in two steps. Signing is most of the work, so a live sender that signs each
+  // packet's bytes only as it leaves can begin that much sooner.
+  SentSegment encode_unsigned(std::uint32_t segment,
+                              std::span<const std::vector<std::uint8_t>> layers) const;
+  std::vector<std::uint8_t> sign(std::span<const std::uint8_t> unsigned_bytes) const;
+
  private:
   BroadcastPlan plan_;
   std::shared_ptr<const PacketSigner> signer_;

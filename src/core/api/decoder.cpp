@@ -4,6 +4,7 @@
 #include <map>
 #include <stdexcept>
 
+#include "core/api/announcing.h"
 #include "core/api/segment_assembler.h"
 #include "core/api/signature.h"
 #include "core/coding/air.h"
@@ -30,7 +31,7 @@ class PacketDecoder::State {
     const ByteView packet = packet_in(datagram);
     const std::optional<PacketHeader> header = parse_header(packet);
     if (!header || header->version != kHeaderVersion ||
-        header->run != run_of(announcement_.public_key) ||
+        header->run != run_of(announcement_) ||
         packet.size() != kHeaderBytes + header->packet_bytes ||
         (ladder_ && header->layering.layers != layers_)) {
       return drop(counts_.rejected);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "core/api/announcing.h"
 #include "core/api/layer_assembler.h"
 #include "core/api/plan_state.h"
 #include "core/api/signature.h"
@@ -14,26 +15,12 @@
 namespace layercast::inline api {
 namespace {
 
-constexpr std::chrono::seconds kLatenessHeld{2};
-
-// How many segments begin before the first is past holding.
-std::uint32_t window_for(const Timeline& timeline) {
-  return divide_up((timeline.deadline(0) + kLatenessHeld).count(), timeline.frame_start(1).count());
-}
-
 void check_layers(const Planner& planner, std::uint32_t segment, std::span<const Bytes> layers) {
   const Scenario& scenario = planner.scenario();
   if (layers.size() != scenario.video.layers()) {
     throw std::invalid_argument(fmt::format("segment {} has {} layers, but the scenario has {}",
                                             segment, layers.size(), scenario.video.layers()));
   }
-}
-
-std::vector<StreamLayout> layouts_of(const Video& video) {
-  std::vector<StreamLayout> layouts;
-  for (const Ladder& ladder : video.ladders())
-    layouts.push_back({video.streams[layouts.size()].name, ladder.layers(), ladder.renditions});
-  return layouts;
 }
 
 LayerSet layers_over_limit(const Scenario& scenario, std::span<const Bytes> layers) {
@@ -105,8 +92,7 @@ Plan plan_of(const Planner& planner, RunId run, std::uint32_t segment,
 PacketEncoder::PacketEncoder(BroadcastPlan plan, const SecretKey& key, Oversize oversize)
     : plan_(std::move(plan)),
       signer_(std::make_shared<PacketSigner>(key)),
-      announcement_{signer_->public_key(), window_for(plan_.state_->timeline),
-                    layouts_of(plan_.state_->planner.scenario().video)},
+      announcement_(announcement_of(plan_.state_->planner.scenario(), signer_->public_key())),
       oversize_(oversize) {
   if (key == SecretKey{}) throw std::invalid_argument("the secret key is all zeros");
 }
@@ -122,6 +108,17 @@ std::vector<TimedPacket> PacketEncoder::encode(std::uint32_t segment,
 
 SentSegment PacketEncoder::encode_segment(std::uint32_t segment,
                                           std::span<const Bytes> layers) const {
+  SentSegment sent = encode_unsigned(segment, layers);
+  for (TimedPacket& packet : sent.packets) packet.bytes = sign(packet.bytes);
+  return sent;
+}
+
+Bytes PacketEncoder::sign(ByteView unsigned_bytes) const {
+  return signer_->datagram_of(unsigned_bytes);
+}
+
+SentSegment PacketEncoder::encode_unsigned(std::uint32_t segment,
+                                           std::span<const Bytes> layers) const {
   const Planner& planner = plan_.state_->planner;
   const Timeline& timeline = plan_.state_->timeline;
   plan_.state_->check_number(segment);
@@ -146,10 +143,11 @@ SentSegment PacketEncoder::encode_segment(std::uint32_t segment,
   for (std::uint32_t slot = 0; slot < timeline.slots(); ++slot) {
     const std::uint32_t layer = plan.allocation.schedule[slot];
     if (layer == 0 || !sent[layer - 1]) continue;
+    const ByteView packet = encoded.packet(slot);
     packets.push_back({.air_time = timeline.start_of_slot(timeline.run_slot({segment, slot})),
                        .layer = layer,
                        .mode = plan.allocation.layers[layer - 1].mode,
-                       .bytes = signer_->datagram_of(encoded.packet(slot))});
+                       .bytes = Bytes(packet.begin(), packet.end())});
   }
   if (packets.empty()) return {.is_sent = std::vector<bool>(layers.size())};
   const auto from_base =
