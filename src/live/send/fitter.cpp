@@ -67,7 +67,7 @@ FittedSegment Fitter::fit(std::uint32_t segment, std::vector<Bytes> renditions) 
     if (kept > lowest + 1) renditions[kept - 1].clear();
   }
   const RenditionSizes cover = rounded(sizes_of(renditions));
-  return {lenient_.encode_segment(segment, padded(std::move(renditions), cover)), lowest + 1,
+  return {lenient_.encode_unsigned(segment, padded(std::move(renditions), cover)), lowest + 1,
           false};
 }
 
@@ -79,7 +79,7 @@ std::optional<SentSegment> Fitter::within_promises(std::uint32_t segment,
     const auto rules_it_out = [&](const RenditionSizes& sizes) { return is_within(sizes, cover); };
     if (!is_known && std::ranges::any_of(refused_, rules_it_out)) continue;
     try {
-      SentSegment sent = strict_.encode_segment(segment, padded(renditions, cover));
+      SentSegment sent = strict_.encode_unsigned(segment, padded(renditions, cover));
       if (!is_foreseen) remember(certified_, cover);
       return sent;
     } catch (const BudgetTooSmall&) {

@@ -16,7 +16,7 @@ namespace layercast::inline live {
 using RenditionSizes = std::vector<std::uint32_t>;
 
 struct FittedSegment {
-  SentSegment sent;
+  SentSegment sent;  // Its packets have yet to be signed.
   // Renditions from this index on were dropped, to make room for the lower ones.
   std::size_t first_dropped = 0;
   // False if even the lowest alone is too large for its promise. It then has all the slots.

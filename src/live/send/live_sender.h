@@ -2,7 +2,7 @@
 //
 //     --in --> Cutter --+
 //     --in --> Cutter --+--> Gatherer --> Fitter --> state file --> Pacer --> PacedSocket
-//                 GOPs        segments    packets    synced         air times
+//                 GOPs        segments    packets    synced         air times  signatures
 //
 // The fitter and the sync run on a worker, and all else on the loop.
 #pragma once
@@ -17,6 +17,7 @@
 #include "live/send/fitter.h"
 #include "live/send/gatherer.h"
 #include "live/send/paced_socket.h"
+#include "live/send/pacer.h"
 #include "live/send/state_file.h"
 
 namespace layercast::inline live {

@@ -4,18 +4,19 @@
 
 namespace layercast::inline live {
 
-PacedSocket::PacedSocket(Loop& loop, Pacer& pacer, const UdpSender& socket, Complain complain)
-    : loop_(loop), pacer_(pacer), socket_(socket), complain_(std::move(complain)) {}
+PacedSocket::PacedSocket(Loop& loop, PacketQueue& queue, Sign sign, const UdpSender& socket,
+                         Complain complain)
+    : loop_(loop), queue_(queue), sign_(std::move(sign)), socket_(socket), complain_(std::move(complain)) {}
 
 void PacedSocket::wake() {
-  const std::uint64_t overdue = pacer_.overdue();
-  for (const Bytes& datagram : pacer_.take_due(BootClock::now())) {
-    if (const std::error_code error = socket_.send(datagram))
+  const std::uint64_t overdue = queue_.overdue();
+  for (const Bytes& packet : queue_.take_due(BootClock::now())) {
+    if (const std::error_code error = socket_.send(sign_(packet)))
       complain_({"network", "the network does not take every packet: " + error.message()});
   }
-  if (pacer_.overdue() > overdue)
+  if (queue_.overdue() > overdue)
     complain_({"overdue", "this process stood still, and dropped packets whose time had passed"});
-  const std::optional<Instant> next = pacer_.next_due();
+  const std::optional<Instant> next = queue_.next_due();
   timer_ = next ? loop_.after(*next - BootClock::now(), [this] { wake(); }) : Subscription();
 }
 

@@ -38,25 +38,8 @@ Instant Pacer::schedule(std::uint32_t segment, std::vector<TimedPacket> packets,
   const Instant start = start_from(now);
   last_ = SegmentStart{segment, start};
   for (TimedPacket& packet : packets)
-    queue_.emplace(start + packet.air_time, std::move(packet.bytes));
+    queue_.add(start + packet.air_time, std::move(packet.bytes));
   return start;
-}
-
-std::optional<Instant> Pacer::next_due() const {
-  return queue_.empty() ? std::nullopt : std::optional(queue_.begin()->first);
-}
-
-std::vector<Bytes> Pacer::take_due(Instant now) {
-  std::vector<Bytes> due;
-  while (!queue_.empty() && queue_.begin()->first <= now) {
-    auto packet = queue_.extract(queue_.begin());
-    if (now - packet.key() > kMostOverdue) {
-      ++overdue_;
-    } else {
-      due.push_back(std::move(packet.mapped()));
-    }
-  }
-  return due;
 }
 
 }  // namespace layercast::inline live

@@ -7,13 +7,11 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <vector>
 
-#include "core/base/bytes.h"
 #include "layercast/encoder.h"
-#include "os/clock.h"
+#include "live/send/packet_queue.h"
 
 namespace layercast::inline live {
 
@@ -30,8 +28,6 @@ class Pacer {
   static constexpr Duration kLongestWait = std::chrono::milliseconds(400);
   // The same right after a skip. Viewers have a gap anyway, and it should leave no delay.
   static constexpr Duration kLongestWaitAfterSkip = std::chrono::milliseconds(50);
-  // Packets that this process was too late for by more are dropped, and not sent in a burst.
-  static constexpr Duration kMostOverdue = std::chrono::milliseconds(200);
 
   // `last` is where an earlier sender left off. Input that waits for the air has nothing to catch
   // up with.
@@ -45,9 +41,7 @@ class Pacer {
   Instant schedule(std::uint32_t segment, std::vector<TimedPacket> packets, Instant now);
   bool has_begun_all(Instant now) const { return !last_ || last_->at <= now; }
 
-  std::optional<Instant> next_due() const;
-  std::vector<Bytes> take_due(Instant now);
-  std::uint64_t overdue() const { return overdue_; }
+  PacketQueue& queue() { return queue_; }
 
  private:
   Instant start_from(Instant ready) const;
@@ -56,8 +50,7 @@ class Pacer {
   Duration shortest_frame_;
   std::optional<SegmentStart> last_;
   bool has_skipped_ = false;
-  std::multimap<Instant, Bytes> queue_;
-  std::uint64_t overdue_ = 0;
+  PacketQueue queue_;
 };
 
 }  // namespace layercast::inline live

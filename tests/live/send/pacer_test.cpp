@@ -23,19 +23,19 @@ TEST(Pacing, MergesSegmentsAtTheirAirTimes) {
   Pacer pacer(1s, false, std::nullopt);
   pacer.schedule(0, {{.air_time = 0s, .bytes = {1}}, {.air_time = 1100ms, .bytes = {3}}},
                  Instant(5s));
-  EXPECT_THAT(pacer.take_due(Instant(5s)), ElementsAre(Bytes{1}));
+  EXPECT_THAT(pacer.queue().take_due(Instant(5s)), ElementsAre(Bytes{1}));
   EXPECT_EQ(pacer.schedule(1, {{.air_time = 0s, .bytes = {2}}}, Instant(5500ms)), Instant(6s));
-  EXPECT_EQ(pacer.next_due(), Instant(6s));
-  EXPECT_THAT(pacer.take_due(Instant(5999ms)), ElementsAre());
-  EXPECT_THAT(pacer.take_due(Instant(6100ms)), ElementsAre(Bytes{2}, Bytes{3}));
-  EXPECT_EQ(pacer.next_due(), std::nullopt);
+  EXPECT_EQ(pacer.queue().next_due(), Instant(6s));
+  EXPECT_THAT(pacer.queue().take_due(Instant(5999ms)), ElementsAre());
+  EXPECT_THAT(pacer.queue().take_due(Instant(6100ms)), ElementsAre(Bytes{2}, Bytes{3}));
+  EXPECT_EQ(pacer.queue().next_due(), std::nullopt);
 }
 
 TEST(Pacing, SendsNoBurstAfterItStoodStill) {
   Pacer pacer(1s, true, std::nullopt);
   pacer.schedule(0, {{.air_time = 0s, .bytes = {1}}, {.air_time = 900ms, .bytes = {2}}}, {});
-  EXPECT_THAT(pacer.take_due(Instant(1s)), ElementsAre(Bytes{2}));
-  EXPECT_EQ(pacer.overdue(), 1);
+  EXPECT_THAT(pacer.queue().take_due(Instant(1s)), ElementsAre(Bytes{2}));
+  EXPECT_EQ(pacer.queue().overdue(), 1);
 }
 
 TEST(Pacing, JitterAndAFastClockCostNoSegment) {
