@@ -25,6 +25,7 @@ all: configure
 configure:
 	@scripts/install-packages core build
 	@test -f build/etcd-package/usr/bin/etcd || scripts/fetch-etcd build/etcd-package
+	@test -f build/hls-js/hls.light.min.js || scripts/fetch-hls-js build/hls-js
 	@test -f build/build.ninja || cmake -S . -B build -G Ninja
 
 run: all

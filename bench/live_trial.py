@@ -3,10 +3,12 @@
 usage: unshare -rn python3 bench/live_trial.py FOLDER [--seconds N] [--stall S] [--kill] [--set K=V]
 
 Each receiver has a network namespace of its own, behind a relay that multicasts with seeded fades.
-Delay is timed from outside: from a key frame's leaving FFmpeg to its leaving `receive`.
+Delay is timed from outside: from each picture's leaving FFmpeg to its leaving `receive`.
+FOLDER/result.json has the figures.
 """
 
 import argparse
+import bisect
 import fcntl
 import json
 import math
@@ -42,46 +44,28 @@ def run(*words: object) -> str:
 
 
 class Tape:
-    """Keeps an MPEG-TS, and notes when each key frame began."""
+    """Keeps an MPEG-TS, and notes when each byte came."""
 
     def __init__(self, file: Path) -> None:
-        self.file, self.rest = file, b""
-        self.out = file.open("wb", buffering=0)
-        self.keys: dict[int, float] = {}
+        self.file, self.out = file, file.open("wb", buffering=0)
+        self.ends: list[int] = []
+        self.times: list[float] = []
 
     def add(self, data: bytes) -> None:
+        self.times.append(time.monotonic())
         self.out.write(data)
-        data = self.rest + data
-        whole = len(data) // 188 * 188
-        self.rest = data[whole:]
-        for at in range(0, whole, 188):
-            if (
-                data[at + 1 : at + 3] == b"\x41\x00"
-                and data[at + 3] & 0x20
-                and data[at + 4]
-                and data[at + 5] & 0x40
-            ):
-                pts = int.from_bytes(data[at + 5 + data[at + 4] + 9 :][:5], "big")
-                self.keys[
-                    (pts >> 33 & 7) << 30 | (pts >> 17 & 0x7FFF) << 15 | pts >> 1 & 0x7FFF
-                ] = time.monotonic()
+        self.ends.append(self.out.tell())
 
-    def frames(self, kind: str) -> list[str]:
-        text = run(
-            "ffmpeg",
-            "-v",
-            "warning",
-            "-i",
-            self.file,
-            "-map",
-            f"0:{kind}",
-            "-c",
-            "copy",
-            "-f",
-            "framemd5",
-            "-",
+    def frames(self, kind: str) -> list[tuple[str, float]]:
+        """The hash of each, and when it began to come."""
+        words = (
+            f"ffprobe -v error -select_streams {kind} -show_data_hash md5 -of json -show_entries"
         )
-        return [line.split(",")[5] for line in text.splitlines() if line[0] != "#"]
+        packets = json.loads(run(*words.split(), "packet=pos,data_hash", self.file))["packets"]
+        return [
+            (packet["data_hash"], self.times[bisect.bisect(self.ends, int(packet.get("pos", 0)))])
+            for packet in packets
+        ]
 
 
 class Seat:
@@ -127,6 +111,11 @@ class Seat:
             stdout=subprocess.PIPE,
         )
 
+    def await_receiver(self) -> None:
+        while not self.stats.exists():
+            assert self.receiver.poll() is None
+            time.sleep(0.01)
+
     def relay(self, datagram: bytes, now: float) -> None:
         """Two states, in continuous time."""
         memory = math.exp(-(now - self.last) / (FADE_S * (1 - self.loss)))
@@ -142,16 +131,19 @@ def start(stack: ExitStack, *words: object, **options: Any) -> "subprocess.Popen
     return process
 
 
-def usage_of(process: "subprocess.Popen[bytes]") -> str:
-    cpu_s = (
-        sum(
-            int(task.read_text().split()[0])
-            for task in Path(f"/proc/{process.pid}/task").glob("*/schedstat")
-        )
-        / 1e9
-    )
+def usage_of(process: "subprocess.Popen[bytes]") -> dict[str, float]:
+    tasks = Path(f"/proc/{process.pid}/task").glob("*/schedstat")
     status = Path(f"/proc/{process.pid}/status").read_text()
-    return f"{cpu_s:.2f} s of CPU, {status.split('VmHWM:')[1].split()[0]} kB"
+    return {
+        "cpu_s": round(sum(int(task.read_text().split()[0]) for task in tasks) / 1e9, 2),
+        "peak_kb": int(status.split("VmHWM:")[1].split()[0]),
+    }
+
+
+def spread_of(values: list[float]) -> dict[str, float]:
+    ordered = sorted(values)
+    places = {"median": 0.5, "p99": 0.99, "most": 1}
+    return {name: round(ordered[int(at * (len(ordered) - 1))], 1) for name, at in places.items()}
 
 
 def encoder_words(options: argparse.Namespace, outputs: list[int]) -> list[object]:
@@ -189,23 +181,23 @@ def encoder_words(options: argparse.Namespace, outputs: list[int]) -> list[objec
     return words
 
 
-def print_seat(seat: Seat, sources: list[Tape]) -> None:
+def result_of(seat: Seat, encoded: dict[str, dict[str, float]]) -> dict[str, Any]:
     lines = [json.loads(line) for line in seat.stats.read_text().splitlines()]
-    loss = statistics.mean(line["loss"] for line in lines)
-    print(f"\n{seat.loss:.0%}: measured {loss:.1%}; {usage_of(seat.receiver)}")
-    print("  segments by rendition:", sorted(Counter(line["rendition"] for line in lines).items()))
-    delays = [
-        1000 * (at - sources[0].keys[pts])
-        for pts, at in seat.tape.keys.items()
-        if pts in sources[0].keys
-    ]
-    print(f"  delay: median {statistics.median(delays):.0f} ms, most {max(delays):.0f}")
-    print("  the last ten:", [round(ms) for ms in delays[-10:]])
-    for kind in "va":
-        known = {frame for source in sources for frame in source.frames(kind)}
-        frames = seat.tape.frames(kind)
-        foreign = sum(frame not in known for frame in frames)
-        print(f"  {kind}: {len(frames)} of {len(sources[0].frames(kind))}, {foreign} foreign")
+    pictures, sound = (seat.tape.frames(kind) for kind in "va")
+    left = encoded["v"]
+    return {
+        "loss": seat.loss,
+        "measured_loss": round(statistics.mean(line["loss"] for line in lines), 4),
+        "segments_by_rendition": dict(sorted(Counter(line["rendition"] for line in lines).items())),
+        "pictures": len(pictures),
+        "frames_of_sound": len(sound),
+        "foreign": sum(frame not in left for frame, _ in pictures)
+        + sum(frame not in encoded["a"] for frame, _ in sound),
+        "delay_ms": spread_of(
+            [1000 * (at - left[frame]) for frame, at in pictures if frame in left]
+        ),
+        **usage_of(seat.receiver),
+    }
 
 
 def trial(options: argparse.Namespace, stack: ExitStack) -> None:
@@ -241,7 +233,7 @@ def trial(options: argparse.Namespace, stack: ExitStack) -> None:
     while not (folder / "session").exists():
         assert sender.poll() is None
         time.sleep(0.01)
-    print("send, once it has planned:", usage_of(sender))
+    planning = usage_of(sender)
     seats = [Seat(number, folder, stack) for number in range(3)]
 
     air = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
@@ -261,11 +253,11 @@ def trial(options: argparse.Namespace, stack: ExitStack) -> None:
         for seat in seats:
             seat.relay(datagram, now)
 
-    def record(source: int, tape: Tape, onward: int | None) -> None:
+    def record(source: int, tape: Tape, readers: list[int]) -> None:
         data = os.read(source, 1 << 16)
         tape.add(data)
-        if onward is not None:
-            os.write(onward, data)
+        for reader in readers:
+            os.write(reader, data)
 
     selector = selectors.DefaultSelector()
     selector.register(air, selectors.EVENT_READ, relay)
@@ -275,14 +267,16 @@ def trial(options: argparse.Namespace, stack: ExitStack) -> None:
         fcntl.fcntl(onward, fcntl.F_SETPIPE_SZ, 1 << 20)
         reading, writing = os.pipe()
         outputs.append(writing)
-        selector.register(reading, selectors.EVENT_READ, partial(record, reading, tape, onward))
+        selector.register(reading, selectors.EVENT_READ, partial(record, reading, tape, [onward]))
     for seat in seats:
         assert seat.receiver.stdout
-        played, shown = seat.receiver.stdout.fileno(), None
-        if options.player and seat is seats[-1]:
-            reading, shown = os.pipe()
-            fcntl.fcntl(shown, fcntl.F_SETPIPE_SZ, 1 << 20)
-            start(stack, "sh", "-c", f"exec {options.player}", stdin=reading)
+        played, shown = seat.receiver.stdout.fileno(), []
+        for number, player in enumerate(options.player if seat is seats[-1] else []):
+            reading, writing = os.pipe()
+            fcntl.fcntl(writing, fcntl.F_SETPIPE_SZ, 1 << 20)
+            log = stack.enter_context((folder / f"player-{number}.log").open("w"))
+            start(stack, "sh", "-c", f"exec {player}", stdin=reading, stdout=log, stderr=log)
+            shown.append(writing)
         selector.register(played, selectors.EVENT_READ, partial(record, played, seat.tape, shown))
 
     def go_on(seconds: float) -> None:
@@ -291,6 +285,8 @@ def trial(options: argparse.Namespace, stack: ExitStack) -> None:
             for key, _ in selector.select(left):
                 key.data()
 
+    for seat in seats:
+        seat.await_receiver()
     go_on(0.5)
     encoder = start(stack, *encoder_words(options, outputs), pass_fds=outputs)
     go_on(options.seconds / 4)
@@ -305,16 +301,23 @@ def trial(options: argparse.Namespace, stack: ExitStack) -> None:
         sender = start(stack, *words)
     while encoder.poll() is None:
         go_on(0.1)
-    go_on(2.5)
+    go_on(1 + 3 * options.segment_ms / 1000)
 
     sent = [json.loads(line) for line in (folder / "sent.jsonl").read_text().splitlines()]
-    waits = [line["wait_ms"] for line in sent]
-    skipped = sum(line["skipped"] for line in sent)
-    large = sum(bool(line["dropped"]) for line in sent)
-    print(f"send: {len(sent)} segments, {skipped} skipped, {large} too large; {usage_of(sender)}")
-    print(f"  wait: median {statistics.median(waits)} ms, most {max(waits)}")
-    for seat in seats:
-        print_seat(seat, sources)
+    encoded = {kind: dict(pair for tape in sources for pair in tape.frames(kind)) for kind in "va"}
+    result = {
+        "send": {
+            "segments": len(sent),
+            "skipped": sum(line["skipped"] for line in sent),
+            "too_large": sum(bool(line["dropped"]) for line in sent),
+            "wait_ms": spread_of([line["wait_ms"] for line in sent]),
+            "planning_cpu_s": planning["cpu_s"],
+            **usage_of(sender),
+        },
+        "seats": [result_of(seat, encoded) for seat in seats],
+    }
+    (folder / "result.json").write_text(json.dumps(result))
+    print(result["send"], *result["seats"], sep="\n")
 
 
 def main() -> None:
@@ -325,7 +328,12 @@ def main() -> None:
     parser.add_argument("--scale", type=float, default=1, help="of the encoder's bitrates")
     parser.add_argument("--stall", type=float, default=0, help="stop the encoder for so long")
     parser.add_argument("--kill", action="store_true", help="kill the sender, and start it again")
-    parser.add_argument("--player", help="a command that reads what the worst seat gets")
+    parser.add_argument(
+        "--player",
+        action="append",
+        default=[],
+        help="a command that reads what the worst seat gets",
+    )
     parser.add_argument("--set", action="append", default=[])
     with ExitStack() as stack:
         trial(parser.parse_args(), stack)

@@ -26,6 +26,8 @@ foreach(package libasio-dev libc6-dev libcli11-dev libsodium-dev libsqlitecpp-de
   install(FILES /usr/share/doc/${package}/copyright RENAME copyright.${package}
     DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
 endforeach()
+install(FILES build/hls-js/LICENSE RENAME copyright.hls.js
+  DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
 
 # A copy of our own, because depending on Debian's etcd-server would start a system service.
 if(ETCD)

@@ -40,6 +40,12 @@ void LiveConsole::record(const nlohmann::ordered_json& line) {
   complain({"stats", "cannot write --stats: " + std::generic_category().message(errno)});
 }
 
+void run_until_interrupted(Loop& loop) {
+  const Subscription interrupt = loop.on_signal(SIGINT, [&] { loop.stop(); });
+  const Subscription terminate = loop.on_signal(SIGTERM, [&] { loop.stop(); });
+  loop.run();
+}
+
 double in_ms(Duration duration) { return std::round(to_seconds(duration) * 1e4) / 10; }
 
 }  // namespace layercast::inline cli

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "cluster/net/loop.h"
 #include "core/base/files.h"
 #include "live/complaint.h"
 #include "os/clock.h"
@@ -35,6 +36,9 @@ class LiveConsole {
   std::map<std::string, Instant> last_told_;
   std::ofstream stats_;
 };
+
+// Or until it is stopped.
+void run_until_interrupted(Loop& loop);
 
 // To a tenth.
 double in_ms(Duration duration);

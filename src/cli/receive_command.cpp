@@ -2,17 +2,19 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <cerrno>
 #include <csignal>
 
 #include "cli/command.h"
 #include "cli/live_console.h"
 #include "cli/progress_line.h"
+#include "cli/reception_log.h"
 #include "core/scenario/wording.h"
 #include "live/net/udp_socket.h"
 #include "live/receive/live_receiver.h"
 #include "live/receive/player_output.h"
+#include "live/receive/unpacker.h"
+#include "web/player_site.h"
 
 namespace layercast::inline cli {
 namespace {
@@ -38,71 +40,25 @@ Descriptor open_output(const Path& path, const std::string& name) {
   return output;
 }
 
-// Tells of each segment, and counts them.
-class ReceptionLog {
- public:
-  ReceptionLog(const LiveSession& session, LiveConsole& console)
-      : frame_(session.frame),
-        console_(console),
-        segments_(session.announcement.streams.front().layers + 1) {}
-
-  void add(const ReceiveReport& report) {
-    constexpr std::uint32_t kMostLinesOfGap = 10'000;
-    for (std::uint32_t back = std::min(report.unheard_before, kMostLinesOfGap); back > 0; --back)
-      console_.record(stats_of({.segment = report.segment - back}));
-    segments_.front() += report.unheard_before;
-    ++segments_[report.rendition];
-    console_.record(stats_of(report));
-    console_.show(fmt::format(
-        "segment {}: {:.0f}% lost, {}; so far {}", report.segment, 100 * loss_of(report),
-        report.rendition == 0
-            ? "no picture"
-            : fmt::format("rendition {}, delay {:.0f} ms", report.rendition, delay_ms(report)),
-        totals()));
+std::size_t stream_named(const LiveSession& session, const std::optional<std::string>& name) {
+  if (!name) return 0;
+  std::vector<std::string_view> names;
+  for (const StreamLayout& stream : session.announcement.streams) {
+    if (stream.name == *name) return names.size();
+    names.push_back(stream.name);
   }
-
-  std::string totals() const {
-    std::string text;
-    for (std::size_t rendition = segments_.size() - 1; rendition > 0; --rendition)
-      text += fmt::format("{} in rendition {}, ", with_commas(segments_[rendition]), rendition);
-    return text + with_commas(segments_.front()) + " missed";
-  }
-  bool has_played() const {
-    return std::any_of(segments_.begin() + 1, segments_.end(),
-                       [](std::uint64_t count) { return count > 0; });
-  }
-
- private:
-  double loss_of(const ReceiveReport& report) const {
-    return static_cast<double>(frame_.slots - report.packets) / frame_.slots;
-  }
-  // Its first picture also waited for the rest of the segment.
-  double delay_ms(const ReceiveReport& report) const {
-    return in_ms(report.played + from_seconds(frame_.segment_ms / 1000));
-  }
-
-  nlohmann::ordered_json stats_of(const ReceiveReport& report) const {
-    const auto if_played = [&](double ms) {
-      return report.rendition > 0 ? nlohmann::ordered_json(ms) : nlohmann::ordered_json();
-    };
-    return {{"segment", report.segment},
-            {"rendition", report.rendition},
-            {"packets", report.packets},
-            {"loss", loss_of(report)},
-            {"decoded_ms", if_played(in_ms(report.decoded))},
-            {"delay_ms", if_played(delay_ms(report))}};
-  }
-
-  FrameTiming frame_;
-  LiveConsole& console_;
-  std::vector<std::uint64_t> segments_;  // By rendition, from none.
-};
+  throw BadInput(
+      "the session has no stream " + in_quotes(*name) + "; " +
+      (names.front().empty() ? "it has one video, so leave --stream out" : suggest(*name, names)));
+}
 
 class ReceiveCommand : public Command {
  public:
   void declare(Options& options) override {
     options.required("SESSION", session_, "The --session of `layercast send`");
     options.optional("--out", out_, "A new file or a named pipe for the MPEG-TS; standard output");
+    options.optional("--http", http_, "Serve HLS and a page that plays it, on [ADDRESS:]PORT");
+    options.optional("--stream", stream_, "Which of a rehearsal's streams to receive; the first");
     options.optional("--from", from_, "Listen on this udp:// address, and not on the session's");
     options.optional("--interface", interface_,
                      "The name or address of the interface to listen on");
@@ -114,21 +70,41 @@ class ReceiveCommand : public Command {
     if (timeout_s_ && !(*timeout_s_ > 0)) throw BadInput("--timeout must be more than 0");
     const LiveSession session = read_session(session_);
     const UdpUrl url = parse_udp_url(from_.value_or(session.url), interface_);
-    const std::string name = out_ == "-" ? "standard output" : out_.string();
-    // A named pipe waits here for its player, and no packet should grow stale meanwhile.
-    const Descriptor written = open_output(out_, name);
+    const std::size_t stream = stream_named(session, stream_);
+    const StreamContent content = session.contents[stream];
+    const Duration frame = from_seconds(session.frame.segment_ms / 1000);
     LiveConsole console(stats_);
+    Loop loop;
+
+    HlsWindow window;
+    std::optional<PlayerSite> site;
+    if (http_) site.emplace(parse_http_place(*http_), session.name, window);
+    // A named pipe waits here for its player, and no packet should grow stale meanwhile.
+    std::optional<PlayerOutput> output;
+    if (out_ || (!site && content != StreamContent::kBytes)) {
+      const Path path = out_.value_or("-");
+      const std::string name = path == "-" ? "standard output" : path.string();
+      output.emplace(loop, open_output(path, name), name, frame, console.complainer());
+    }
     const Descriptor socket = listen_to(url);
     announce(fmt::format("Listening to {} on {}", in_quotes(session.name), url.text()));
+    if (site) announce("Watch it at " + site->url());
+    if (content == StreamContent::kBytes)
+      announce("It has no video that could be played, so its layers are only verified and counted");
 
-    Loop loop;
-    ReceptionLog log(session, console);
-    PlayerOutput output(loop, written, name, from_seconds(session.frame.segment_ms / 1000),
-                        console.complainer());
-    LiveReceiver receiver(
-        loop, session, socket, url.text(),
-        {[&](std::uint32_t segment, const Clip& clip) { output.write(segment, clip); },
-         [&](const ReceiveReport& report) { log.add(report); }, console.complainer()});
+    const auto play = [&](std::uint32_t segment, const Clip& clip, bool leads_in) {
+      if (output) output->write(clip, leads_in);
+      if (site) window.add(segment, clip);
+    };
+    Unpacker unpacker(loop, content, frame, play, console.complainer());
+    ReceptionLog log(session, stream, console);
+    const auto tell = [&](const ReceiveReport& report) {
+      log.add(report);
+      if (site) site->set_status(log.status());
+    };
+    LiveReceiver receiver(loop, session, stream, socket, url.text(),
+                          {[&](PlayedSegment played) { unpacker.add(std::move(played)); }, tell,
+                           console.complainer()});
     bool is_interrupted = false;
     const Subscription interrupt = loop.on_signal(SIGINT, [&] { is_interrupted = true; });
     const Subscription terminate = loop.on_signal(SIGTERM, [&] { is_interrupted = true; });
@@ -138,19 +114,27 @@ class ReceiveCommand : public Command {
     const auto run_until = [&](const std::function<bool()>& done) {
       while (!loop.run_until(done, 1h)) continue;
     };
-    run_until([&] { return is_interrupted || output.has_lost_its_reader() || has_timed_out(); });
+    run_until([&] {
+      return is_interrupted || (output && output->has_lost_its_reader()) || has_timed_out();
+    });
 
     const bool is_in_vain = has_timed_out();
     receiver.finish();
-    run_until([&] { return is_interrupted || output.has_written_all(); });
-    loop.run_until([&] { return output.has_written_all(); }, 1s);
+    const auto has_written_all = [&] {
+      if (output) output->hurry();
+      return unpacker.is_idle() && (!output || output->has_written_all());
+    };
+    run_until([&] { return is_interrupted || has_written_all(); });
+    loop.run_until(has_written_all, 1s);
     announce("Segments: " + log.totals());
     return is_in_vain && !log.has_played() ? ExitStatus::kNotKept : ExitStatus::kSuccess;
   }
 
  private:
   Path session_;
-  Path out_ = "-";
+  std::optional<Path> out_;
+  std::optional<std::string> http_;
+  std::optional<std::string> stream_;
   std::optional<std::string> from_;
   std::optional<std::string> interface_;
   std::optional<Path> stats_;

@@ -6,8 +6,12 @@
 
 namespace layercast::inline cli {
 
-void ScenarioOptions::declare(Options& options) {
-  options.required("SCENARIO", request_.file, "The scenario file");
+void ScenarioOptions::declare(Options& options, bool needs_file) {
+  if (needs_file) {
+    options.required("SCENARIO", request_.file, "The scenario file");
+  } else {
+    options.optional("SCENARIO", request_.file, "The scenario file");
+  }
   options.optional("--segments", request_.segments, "How many segments to broadcast");
   options.optional("--phones", request_.phones, "Scale all groups to this many phones in all");
   options.optional("--seed", request_.seed, "The seed of all losses, sizes and coefficients");

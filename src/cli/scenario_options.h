@@ -13,7 +13,8 @@ namespace layercast::inline cli {
 // The options of every command that reads a scenario.
 class ScenarioOptions {
  public:
-  void declare(Options& options);
+  // A command that can do without a scenario finds the request's file empty.
+  void declare(Options& options, bool needs_file = true);
 
   // Prints the scenario's notes on standard error.
   Scenario load() const;

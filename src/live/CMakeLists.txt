@@ -1,1 +1,2 @@
-layercast_part(live USES layercast::api layercast::net layercast::results PkgConfig::isal PkgConfig::sodium)
+layercast_part(live USES layercast::api layercast::feed layercast::results layercast::video
+  PkgConfig::isal PkgConfig::sodium)

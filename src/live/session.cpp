@@ -4,11 +4,15 @@
 
 #include <nlohmann/json.hpp>
 
+#include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "core/coding/plan.h"
+#include "core/scenario/wording.h"
 #include "live/hex.h"
 #include "results/export/json.h"
+#include "video/screen.h"
 
 namespace layercast::inline live {
 namespace {
@@ -20,6 +24,15 @@ constexpr unsigned kSessionFormat = 1;
 constexpr const char* kFormatKey = "layercast_session";
 constexpr std::size_t kMaxSessionBytes = 64 << 10;
 constexpr std::uint32_t kMaxWindow = 1 << 20;
+// In the order of their enum.
+constexpr std::array<std::string_view, 4> kContentNames{"clips", "files", "av1-layers", "bytes"};
+
+StreamContent content_of(const Video& video, std::size_t index) {
+  const VideoStream& stream = video.streams[index];
+  if (has_av1_layers(stream)) return StreamContent::kAv1Layers;
+  const bool has_whole_videos = stream.renditions || video.ladder(index).layers() == 1;
+  return has_whole_videos && !stream.files.empty() ? StreamContent::kFiles : StreamContent::kBytes;
+}
 
 class SessionReader {
  public:
@@ -35,12 +48,21 @@ class SessionReader {
     if (!from_hex(json.at("public_key").get<std::string>(), announcement.public_key))
       refuse("public_key");
     announcement.window = whole(json, "window", 1, kMaxWindow);
+    if (const auto run = json.find("run"); run != json.end()) {
+      const std::optional<RunId> id = to_number<RunId>(run->get<std::string>());
+      if (!id) refuse("run");
+      announcement.run = *id;
+    }
     std::uint32_t room = kMaxLayers;
     for (const Json& stream : json.at("streams")) {
       announcement.streams.push_back({stream.at("name").get<std::string>(),
                                       whole(stream, "layers", 1, room),
                                       stream.at("renditions").get<bool>()});
       room -= announcement.streams.back().layers;
+      const auto* const content =
+          std::ranges::find(kContentNames, stream.at("content").get<std::string>());
+      if (content == kContentNames.end()) refuse("content");
+      session.contents.push_back(static_cast<StreamContent>(content - kContentNames.begin()));
     }
     if (announcement.streams.empty()) refuse("streams");
 
@@ -88,15 +110,22 @@ Json json_in(std::string_view text) {
 }  // namespace
 
 LiveSession session_for(const Scenario& scenario, std::string url, Announcement announcement) {
-  return {scenario.name,     std::move(url),    std::move(announcement),
-          scenario.timing(), scenario.spread(), scenario.deadline_ms};
+  std::vector<StreamContent> contents(scenario.video.streams.size(), StreamContent::kClips);
+  for (std::size_t index = 0; index < contents.size() && announcement.run != 0; ++index)
+    contents[index] = content_of(scenario.video, index);
+  return {scenario.name,     std::move(url),       std::move(announcement), scenario.timing(),
+          scenario.spread(), scenario.deadline_ms, std::move(contents)};
 }
 
 std::string session_text(const LiveSession& session) {
   nlohmann::ordered_json streams = nlohmann::ordered_json::array();
-  for (const StreamLayout& stream : session.announcement.streams)
-    streams.push_back(
-        {{"name", stream.name}, {"layers", stream.layers}, {"renditions", stream.renditions}});
+  for (const StreamLayout& stream : session.announcement.streams) {
+    const auto content = static_cast<std::size_t>(session.contents[streams.size()]);
+    streams.push_back({{"name", stream.name},
+                       {"layers", stream.layers},
+                       {"renditions", stream.renditions},
+                       {"content", kContentNames[content]}});
+  }
   nlohmann::ordered_json json{{kFormatKey, kSessionFormat},
                               {"name", session.name},
                               {"url", session.url},
@@ -108,6 +137,8 @@ std::string session_text(const LiveSession& session) {
                               {"deadline_ms", session.deadline_ms},
                               {"spread_ms", session.spread.ms},
                               {"spread_edge", session.spread.edge_percent}};
+  // As text, since many readers of JSON round a number of 64 bits.
+  if (session.announcement.run != 0) json["run"] = std::to_string(session.announcement.run);
   if (const auto& air = session.frame.air)
     json["air"] = {{"period_ms", air->period_ms}, {"on_ms", air->on_ms}};
   return json_text(json, 2) + "\n";

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "core/base/files.h"
 #include "core/scenario/scenario.h"
@@ -12,6 +13,14 @@
 #include "layercast/announcement.h"
 
 namespace layercast::inline live {
+
+// What a stream's layers hold.
+enum class StreamContent {
+  kClips,      // Of a live encoder: see media/clip.h.
+  kFiles,      // Each is a whole video in a container, as `import` cuts them.
+  kAv1Layers,  // See video/av1_layers.h.
+  kBytes,      // Nothing that can be played.
+};
 
 struct LiveSession {
   std::string name;
@@ -21,11 +30,13 @@ struct LiveSession {
   FrameTiming frame;
   Spread spread;
   std::uint32_t deadline_ms = 0;
+  std::vector<StreamContent> contents;  // For each of the announcement's streams.
 
   Timeline timeline() const { return {frame, spread, deadline_ms}; }
 };
 
-// The scenario's spread must be settled.
+// The scenario's spread must be settled. A cluster's run has the scenario's own video, and any
+// other broadcast has clips.
 LiveSession session_for(const Scenario& scenario, std::string url, Announcement announcement);
 
 std::string session_text(const LiveSession& session);

@@ -1,4 +1,4 @@
-layercast_part(web USES layercast::results layercast::planner layercast::net
+layercast_part(web USES layercast::results layercast::planner layercast::net layercast::live
                TESTS_USE PkgConfig::httplib)
 
 # Pages must open offline, so their sources and the charting library go into the program.
@@ -10,6 +10,11 @@ macro(embed name file)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${file})
 endmacro()
 embed(library/d3.js ${D3_JS})
+# The Makefile unpacks it, if npm is there. Without it, the player's page uses the browser's own.
+file(GLOB hls_js CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/build/hls-js/hls.light.min.js)
+if(hls_js)
+  embed(hls/hls.js ${hls_js})
+endif()
 set(web ${PROJECT_SOURCE_DIR}/web)
 file(GLOB assets CONFIGURE_DEPENDS RELATIVE ${web} ${web}/*/*.js ${web}/*/*.css)
 foreach(asset ${assets})

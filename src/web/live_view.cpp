@@ -31,12 +31,6 @@ constexpr Duration kPollTime = 1s;
 constexpr Duration kLinger = 3s;
 constexpr Duration kWatchedFor = 10s;
 
-// Another site's page could reach a loopback port through a name that it points here.
-bool asks_for_loopback(const PageRequest& request) {
-  const std::string name = request.host.substr(0, request.host.rfind(':'));
-  return name == kLoopback || name == "localhost";
-}
-
 }  // namespace
 
 class LiveView::Server {
@@ -63,7 +57,7 @@ class LiveView::Server {
   PageAnswer answer(const PageRequest& request) {
     PageAnswer answer{.status = PageAnswer::kForbidden};
     try {
-      if (asks_for_loopback(request)) answer = page_at(request.path);
+      if (names_loopback(request.host)) answer = page_at(request.path);
     } catch (const Error& error) {
       // A browser asks again by itself.
       answer = {

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Iterator
 
@@ -9,11 +10,18 @@ import pytest
 
 from browser import Browser
 from program import ROOT, Program
+from studio import Studio
 
 
 @pytest.fixture(scope="session")
 def layercast() -> Program:
     return Program(Path(os.environ.get("LAYERCAST", ROOT / "build/layercast")).resolve())
+
+
+@pytest.fixture
+def studio(layercast: Program, tmp_path: Path) -> Iterator[Studio]:
+    with ExitStack() as stack:
+        yield Studio(layercast, tmp_path, stack)
 
 
 @pytest.fixture(scope="session")

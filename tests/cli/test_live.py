@@ -3,185 +3,23 @@
 import json
 import os
 import random
+import re
 import select
 import shutil
 import signal
-import socket
 import subprocess
-import time
-from contextlib import ExitStack
+import sys
+import urllib.error
+import urllib.request
 from pathlib import Path
-from typing import Any, Callable, Iterator
 
 import pytest
 
-from program import Program, write_scenario
+from browser import Browser, await_that
+from program import EXAMPLES, ROOT, Program
+from studio import PICTURES_IN_SEGMENT, Studio, encode, lines_of, pictures, sound
 
 pytestmark = pytest.mark.skipif(not shutil.which("ffmpeg"), reason="needs the package ffmpeg")
-
-SCENARIO = """
-segment_ms = 200
-deadline_ms = 200
-packet_bytes = 500
-budget = 72
-
-[video]
-layer_kbps = [200, 700]
-renditions = true
-
-[[group]]
-name = "near"
-phones = 10
-target_layer = 2
-loss = 0.05
-
-[[group]]
-name = "far"
-phones = 10
-target_layer = 1
-loss = 0.3
-"""
-PICTURES_IN_SEGMENT = 5
-
-
-def ffmpeg(*arguments: object) -> str:
-    """It must find no fault."""
-    command = ["ffmpeg", "-nostdin", "-v", "warning", *map(str, arguments)]
-    done = subprocess.run(command, capture_output=True, encoding="utf-8", check=True)
-    assert done.stderr == ""
-    return done.stdout
-
-
-def encode(file: Path, seconds: float, *options: object) -> Path:
-    source = "testsrc2=320x180:rate=25,format=yuv420p[out0];sine[out1]"
-    ffmpeg(
-        "-f",
-        "lavfi",
-        "-i",
-        source,
-        "-t",
-        seconds,
-        "-c:v",
-        "libx264",
-        "-preset",
-        "veryfast",
-        "-sc_threshold",
-        0,
-        "-g",
-        PICTURES_IN_SEGMENT,
-        *(() if "-an" in options else ("-c:a", "aac", "-b:a", "24k")),
-        *options,
-        file,
-    )
-    return file
-
-
-def hashes(file: Path, *options: str) -> list[str]:
-    lines = ffmpeg("-i", file, *options, "-f", "framemd5", "-").splitlines()
-    return [line.split(",")[5].strip() for line in lines if not line.startswith("#")]
-
-
-def pictures(file: Path) -> list[str]:
-    return hashes(file, "-an", "-noautoscale", "-fps_mode", "passthrough")
-
-
-def sound(file: Path) -> list[str]:
-    return hashes(file, "-vn", "-c", "copy")
-
-
-def wait_for(condition: Callable[[], object]) -> None:
-    end = time.monotonic() + 120
-    while not condition():
-        assert time.monotonic() < end
-        time.sleep(0.01)
-
-
-def lines_of(file: Path) -> list[Any]:
-    return [json.loads(line) for line in file.read_text().split("\n")[:-1]] if file.exists() else []
-
-
-class Studio:
-    """A sender, a receiver, and a relay between them that may lose packets."""
-
-    def __init__(self, layercast: Program, folder: Path, stack: ExitStack) -> None:
-        self.layercast, self.folder, self.stack = layercast, folder, stack
-        self.scenario = write_scenario(folder, SCENARIO)
-        self.session = folder / "session"
-        self.relay = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
-        self.relay.bind(("127.0.0.1", 0))
-        self.to = f"udp://127.0.0.1:{self.relay.getsockname()[1]}"
-        with socket.socket(type=socket.SOCK_DGRAM) as unused:
-            unused.bind(("127.0.0.1", 0))
-            self.port = unused.getsockname()[1]
-
-    def start(self, *arguments: object) -> subprocess.Popen[str]:
-        process = self.stack.enter_context(self.layercast.start(*arguments))
-        self.stack.callback(process.kill)
-        return process
-
-    def send_words(self, *inputs: object) -> list[object]:
-        each = [word for name in inputs for word in ("--in", name)]
-        return [
-            "send",
-            self.scenario,
-            *each,
-            "--to",
-            self.to,
-            "--session",
-            self.session,
-            "--stats",
-            self.folder / "sent",
-        ]
-
-    def receive(self) -> subprocess.Popen[str]:
-        wait_for(self.session.exists)
-        receiver = self.start(
-            "receive",
-            self.session,
-            "--from",
-            f"udp://127.0.0.1:{self.port}",
-            "--out",
-            self.folder / "out.ts",
-            "--stats",
-            self.folder / "received",
-        )
-        assert receiver.stderr and "Listening" in receiver.stderr.readline()
-        return receiver
-
-    def open_session(self) -> None:
-        """An input that ends at once leaves the session, so a receiver can start first."""
-        for name in ("none-1", "none-2"):
-            (self.folder / name).touch()
-        words = self.send_words(self.folder / "none-1", self.folder / "none-2")
-        assert "first key frame" in self.layercast(*words, status=2).stderr
-
-    def pass_on(
-        self, until: Callable[[], object], loses: Callable[[], bool] = lambda: False
-    ) -> None:
-        while not until():
-            while select.select([self.relay], [], [], 0.001)[0]:
-                datagram = self.relay.recv(65536)
-                if not loses():
-                    self.relay.sendto(datagram, ("127.0.0.1", self.port))
-                if until():
-                    break
-
-    def end(self, receiver: subprocess.Popen[str]) -> list[Any]:
-        last = lines_of(self.folder / "sent")[-1]["segment"]
-        received = self.folder / "received"
-        self.pass_on(
-            lambda: any(line["segment"] == last for line in lines_of(received))
-            or receiver.poll() is not None
-        )
-        receiver.terminate()
-        assert receiver.wait() == 0
-        return lines_of(received)
-
-
-@pytest.fixture
-def studio(layercast: Program, tmp_path: Path) -> Iterator[Studio]:
-    with ExitStack() as stack:
-        yield Studio(layercast, tmp_path, stack)
 
 
 @pytest.fixture
@@ -274,9 +112,142 @@ def test_bad_input_is_named_with_its_cure(studio: Studio, tmp_path: Path) -> Non
         ([*studio.send_words(good, sparse), "--set", "video.renditions=false"], "renditions=true"),
         ([*studio.send_words(good, sparse), "--interface", "nowhere"], "ip address"),
         ([*studio.send_words(good, sparse), "--state", good], "no state file"),
+        (["send", "--to", studio.to, "--session", studio.session], "or else --cluster"),
+        ([*studio.send_words(good, sparse), "--cluster", tmp_path], "takes no SCENARIO"),
+        (["send", EXAMPLES / "three-cameras.toml", *studio.send_words(good)[2:]], "[[stream]]"),
         (["receive", studio.scenario], "not a session"),
+        (["receive", studio.session, "--http", "localhost"], "a port such as 8080"),
+        (["receive", studio.session, "--stream", "pit"], "leave --stream out"),
         (["receive", studio.session, "--out", good], "left alone"),
     ]:
         assert cure in studio.layercast(*words, status=2).stderr
     studio.layercast(*studio.send_words(good, sparse), "--set", "budget=30", status=3)
     assert not lines_of(tmp_path / "sent") and not select.select([studio.relay], [], [], 0)[0]
+
+
+MODES = """
+[[mode]]
+name = "sturdy"
+packet_bytes = 500
+
+[[mode]]
+name = "fast"
+packet_bytes = 900
+"""
+
+
+def test_a_cap_and_one_mode_work_and_several_modes_are_refused(
+    studio: Studio, tmp_path: Path
+) -> None:
+    low = encode(tmp_path / "low.ts", 0.4, "-s", "160x90", "-maxrate", "80k", "-bufsize", "8k")
+    high = encode(tmp_path / "high.ts", 0.4, "-an", "-maxrate", "400k", "-bufsize", "40k")
+    words = studio.send_words(low, high)
+    studio.layercast(*words, "--set=video.capped=true", "--set=video.variation=0.1")
+    studio.layercast(*words, "--set=budget=66", "--best-effort")
+    studio.scenario.write_text(
+        studio.scenario.read_text().replace("packet_bytes = 500", "") + MODES
+    )
+    assert "--set coding.mode=sturdy" in studio.layercast(*words, status=2).stderr
+    assert "must send it in fast" in studio.layercast(*words, "--set=coding.mode=fast").stderr
+    assert [line["sent"] for line in lines_of(tmp_path / "sent")] == [[1, 2]] * 6
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs the package strace")
+def test_no_packet_leaves_before_its_segment_is_synced(studio: Studio, tmp_path: Path) -> None:
+    """Each sync is made to take longer than a segment, so no packet could wait for it by chance."""
+    low, high = (
+        encode(tmp_path / name, 0.6, "-s", "160x90", "-crf", 40) for name in ("1.ts", "2.ts")
+    )
+    calls, syncs = tmp_path / "calls", "fsync,fdatasync"
+    strace: list[object] = ["strace", "-f", "-y", "-s", 4096, "-o", calls, "-e"]
+    strace += [f"trace=write,sendto,/^rename,{syncs}", "-e", f"inject={syncs}:delay_enter=150ms"]
+    words = [*strace, studio.layercast.path, *studio.send_words(low, high), "--set=spread_ms=0"]
+    subprocess.run(list(map(str, words)), check=True, timeout=600)
+
+    # A state is safe once it is written, synced, put in place, and its folder is synced.
+    steps = [r"sync.*= 0", r"rename.*= 0", r"sync.*= 0"]
+    sent = lines_of(tmp_path / "sent")
+    unwritten, left, allowed, packets = list(sent), [], 0, 0
+    for call in calls.read_text().splitlines():
+        if "write(" in call and "layercast_state" in call and "last" in call:
+            segment, left = unwritten.pop(0), list(steps)
+            stored = f'"segment":{segment["segment"]},"plan":{int(segment["plan"], 16)},'
+            assert stored in call.replace("\\", "")
+        elif left and re.search(left[0], call):
+            left.pop(0)
+            allowed += 0 if left else segment["packets"]
+        elif "sendto(" in call and "AF_INET" in call:
+            packets += 1
+            assert packets <= allowed
+    assert len(sent) == 3 and not unwritten and packets > 0
+
+
+WATCH = """
+const video = document.querySelector("video");
+window.widths = new Set();
+video.addEventListener("resize", () => widths.add(video.videoWidth));
+"""
+PLAYED = """
+const video = document.querySelector("video");
+return widths.has(160) && widths.has(320) && video.webkitAudioDecodedByteCount > 0 &&
+  video.getVideoPlaybackQuality().totalVideoFrames > 75 &&
+  video.buffered.length === 1 && video.buffered.end(0) - video.buffered.start(0) > 4;
+"""
+
+
+@pytest.mark.needs(clock=True)
+@pytest.mark.parametrize(
+    "before", ["", "delete window.MediaSource"], ids=["as-built", "own-player"]
+)
+def test_a_browser_plays_the_page_through_changes_of_quality(
+    studio: Studio, browser: Browser, tmp_path: Path, before: str
+) -> None:
+    """The video outlasts the test, which ends as soon as the browser has shown enough of it."""
+    low = encode(tmp_path / "low.ts", 40, "-s", "160x90", "-maxrate", "80k", "-bufsize", "8k")
+    high = encode(tmp_path / "high.ts", 40, "-an", "-maxrate", "400k", "-bufsize", "40k")
+    studio.open_session()
+    receiver = studio.receive("--http", 0)
+    assert receiver.stderr
+    url = receiver.stderr.readline().split()[-1]
+    assert url.startswith("http://127.0.0.1:")
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with pytest.raises(urllib.error.HTTPError, match="403"):
+        direct.open(urllib.request.Request(url, headers={"Host": "example.org"}))
+
+    browser.open(url)
+    if before and not browser.run("return new Audio().canPlayType('application/x-mpegurl')"):
+        pytest.skip("this Chromium has no HLS of its own")
+    browser.run(f"{before}; {WATCH}")
+    sender = studio.start(*studio.send_words(low, high))
+    chance, heard = random.Random(1), iter(range(10**9))
+    with studio.relaying(lambda: next(heard) // 360 % 2 == 1 and chance.random() < 0.3):
+        await_that(lambda: browser.run(PLAYED) or sender.poll() is not None)
+        assert browser.run(PLAYED)
+    assert "in rendition 2" in browser.text("p")
+    browser.assert_sound()
+
+
+@pytest.mark.needs(cores=3, faults=True)
+def test_three_seats_get_their_renditions_across_namespaces(
+    layercast: Program, tmp_path: Path
+) -> None:
+    """The short form of the trial. A seat that is planned for 99.5% must get a half."""
+    trial = ["unshare", "-rn", sys.executable, ROOT / "bench/live_trial.py", tmp_path / "trial"]
+    environment = {**os.environ, "LAYERCAST": str(layercast.path)}
+    subprocess.run([*map(str, trial), "--seconds=8"], env=environment, check=True, timeout=600)
+    for target, seat in zip(
+        (3, 2, 1), json.loads((tmp_path / "trial/result.json").read_text())["seats"]
+    ):
+        got = {int(rendition): count for rendition, count in seat["segments_by_rendition"].items()}
+        assert sum(count for rendition, count in got.items() if rendition >= target) >= 4, seat
+        assert seat["foreign"] == 0 and seat["pictures"] >= 100 and seat["frames_of_sound"] >= 100
+
+
+@pytest.mark.needs(cores=2, faults=True)
+def test_the_example_shows_a_test_picture_with_sound(layercast: Program, tmp_path: Path) -> None:
+    script = 'ip link set lo up && exec "$@"'
+    words = ["unshare", "-rn", "sh", "-c", script, "sh", str(EXAMPLES / "live.sh"), "4"]
+    with (tmp_path / "shown.ts").open("wb") as shown:
+        environment = {**os.environ, "LAYERCAST": str(layercast.path)}
+        subprocess.run(words, env=environment, stdout=shown, check=True, timeout=600)
+    assert len(pictures(tmp_path / "shown.ts")) >= 25 and sound(tmp_path / "shown.ts")

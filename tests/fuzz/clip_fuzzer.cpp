@@ -9,6 +9,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   ensure(unpacked_clip(packed_clip(*clip)) == clip);
   Muxer muxer;
   for (int turn = 0; turn < 2; ++turn)
-    ensure(muxer.write(*clip, clip->length).size() % ts::kPacketBytes == 0);
+    ensure(muxer.write(*clip).bytes.size() % ts::kPacketBytes == 0);
   return 0;
 }

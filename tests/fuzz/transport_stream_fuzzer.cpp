@@ -26,7 +26,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     for (const std::optional<Clip>& clip : *clips) {
       if (!clip) continue;
       ensure(unpacked_clip(packed_clip(*clip)) == clip);
-      player.push(muxer.write(*clip, kSegment));
+      player.push(muxer.write(*clip).bytes);
     }
   }
   ensure(gatherer.is_finished() && player.stray_bytes() == 0);

@@ -46,7 +46,7 @@ inline Bytes transport_stream_of(const std::vector<Clip>& clips) {
   Muxer muxer;
   Bytes stream;
   for (const Clip& clip : clips) {
-    const Bytes more = muxer.write(clip, std::chrono::seconds(1));
+    const Bytes more = muxer.write(clip).bytes;
     stream.insert(stream.end(), more.begin(), more.end());
   }
   return stream;

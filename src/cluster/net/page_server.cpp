@@ -66,6 +66,13 @@ std::string answer_text(const RequestHead& head, const PageServer::Answerer& ans
 
 }  // namespace
 
+bool names_loopback(const std::string& host) {
+  const std::string name =
+      host.starts_with('[') ? host.substr(1, host.find(']') - 1) : host.substr(0, host.find(':'));
+  std::error_code no_address;
+  return name == "localhost" || asio::ip::make_address(name, no_address).is_loopback();
+}
+
 class PageServer::State {
  public:
   State(const Place& place, std::size_t threads, Answerer answer)

@@ -19,6 +19,10 @@ struct PageRequest {
   std::string host;  // The header.
 };
 
+// Of an address or a Host header, with or without a port. Another site's page could reach a
+// loopback port through a name that it points here, so a server on loopback should ask this.
+bool names_loopback(const std::string& host);
+
 struct PageAnswer {
   static constexpr int kOk = 200;
   static constexpr int kBadRequest = 400;

@@ -30,8 +30,7 @@ class PacketDecoder::State {
     last_heard_.reset();
     const ByteView packet = packet_in(datagram);
     const std::optional<PacketHeader> header = parse_header(packet);
-    if (!header || header->version != kHeaderVersion ||
-        header->run != run_of(announcement_) ||
+    if (!header || header->version != kHeaderVersion || header->run != run_of(announcement_) ||
         packet.size() != kHeaderBytes + header->packet_bytes ||
         (ladder_ && header->layering.layers != layers_)) {
       return drop(counts_.rejected);

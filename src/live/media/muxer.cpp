@@ -12,9 +12,6 @@ using namespace std::chrono_literals;
 
 // By how much the program's clock is behind the pictures. FFmpeg holds sound back for up to 350 ms.
 constexpr MediaTime kClockLag = 400ms;
-// A stall can put the encoder's time this far ahead of the air's, but more is another clock.
-constexpr MediaTime kLongestLeap = 10s;
-constexpr MediaTime kOnePicture = 40ms;
 constexpr std::uint16_t kProgram = 1;
 
 // The highest byte comes first.
@@ -34,36 +31,40 @@ void put_timestamp(Bytes& bytes, std::uint64_t kind, MediaTime time) {
 
 }  // namespace
 
-Bytes Muxer::write(const Clip& clip, MediaTime elapsed) {
-  start_ = start_of(clip, elapsed);
-  own_start_ = clip.start;
-  last_shown_ = start_;
+std::size_t MuxedClip::bytes_due(MediaTime elapsed) const {
+  const auto next = std::ranges::find_if(
+      units, [elapsed](const UnitStart& unit) { return unit.decoded > elapsed; });
+  return next == units.end() ? bytes.size() : next->byte;
+}
+
+MuxedClip Muxer::write(const Clip& clip) {
+  // The program's clock should not start below zero.
+  const MediaTime start = next_start_.value_or(std::max<MediaTime>(clip.start, 1s));
+  MediaTime end = start + clip.length;
+  const auto first = std::ranges::find_if(clip.units, &MediaUnit::is_picture);
+  const MediaTime first_dts = first == clip.units.end() ? MediaTime() : first->dts;
+  MuxedClip muxed;
   write_tables(clip.tracks);
 
   const auto before = std::exchange(last_dts_, {last_dts_.front()});
   for (const MediaUnit& unit : clip.units) {
-    const MediaTime pts = start_ + unit.pts;
-    MediaTime dts = start_ + unit.dts;
+    const MediaTime pts = start + unit.pts;
+    MediaTime dts = start + unit.dts;
     std::optional<MediaTime>& last = last_dts_[unit.track];
     if (unit.is_picture()) {
       // A rendition that reorders its pictures starts to decode earlier than one that does not.
       if (last) dts = std::min(pts, std::max(dts, *last + MediaTime(1)));
-      last_shown_ = std::max(last_shown_, pts);
+      end = std::max(end, pts + MediaTime(1));
     } else if (before[unit.track] && dts <= before[unit.track]) {
       continue;
     }
     last = dts;
+    muxed.units.push_back({unit.dts - first_dts, written_.size()});
     write_unit(unit, pts, dts);
   }
-  return std::exchange(written_, {});
-}
-
-MediaTime Muxer::start_of(const Clip& clip, MediaTime elapsed) const {
-  // The program's clock should not start below zero.
-  if (!own_start_) return std::max<MediaTime>(clip.start, 1s);
-  const MediaTime step = time_between(*own_start_, clip.start);
-  if (start_ + step > last_shown_ && step <= elapsed + kLongestLeap) return start_ + step;
-  return std::max(start_ + elapsed, last_shown_ + kOnePicture);
+  next_start_ = end;
+  muxed.bytes = std::exchange(written_, {});
+  return muxed;
 }
 
 void Muxer::write_tables(const std::vector<MediaTrack>& tracks) {

@@ -10,14 +10,26 @@
 
 namespace layercast::inline live {
 
+struct MuxedClip {
+  struct UnitStart {
+    MediaTime decoded{};  // After the clip's first picture.
+    std::size_t byte = 0;
+  };
+
+  Bytes bytes;
+  std::vector<UnitStart> units;
+
+  // How many bytes a live encoder would have written, so long after the first picture.
+  std::size_t bytes_due(MediaTime elapsed) const;
+};
+
 // Whichever renditions the clips are of, and whatever lies between them, the result is one program
-// whose counters never skip and whose time never goes back. A gap stays a gap in the timestamps.
-// Each clip begins with the tables, so a player can start at any.
+// whose counters never skip, and in which each clip begins as the one before ends. Players wait
+// through a gap, but one in the timestamps puts their sound out of step. Each clip begins with the
+// tables, so a player can start at any.
 class Muxer {
  public:
-  // `elapsed` is the air time since the clip before. It places a clip whose own timestamps cannot
-  // be right, as after the encoder was started again.
-  Bytes write(const Clip& clip, MediaTime elapsed);
+  MuxedClip write(const Clip& clip);
 
  private:
   // One PID.
@@ -26,7 +38,6 @@ class Muxer {
     std::uint8_t counter = 0;
   };
 
-  MediaTime start_of(const Clip& clip, MediaTime elapsed) const;
   void write_tables(const std::vector<MediaTrack>& tracks);
   void write_section(Lane& lane, std::uint8_t table, std::uint8_t version, ByteView body);
   void write_unit(const MediaUnit& unit, MediaTime pts, MediaTime dts);
@@ -43,10 +54,8 @@ class Muxer {
   std::vector<MediaTrack> tracks_;
   std::uint8_t version_ = 0;
 
-  // Of the clip before. Only the first is a timestamp, and the others never start again.
-  std::optional<MediaTime> own_start_;
-  MediaTime start_{};
-  MediaTime last_shown_{};
+  // These times never start again.
+  std::optional<MediaTime> next_start_;
   std::array<std::optional<MediaTime>, kMaxTracks> last_dts_;
 };
 

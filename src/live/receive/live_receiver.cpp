@@ -8,14 +8,14 @@ namespace layercast::inline live {
 
 using namespace std::chrono_literals;
 
-LiveReceiver::LiveReceiver(Loop& loop, const LiveSession& session, const Descriptor& socket,
-                           std::string url, Callbacks callbacks)
+LiveReceiver::LiveReceiver(Loop& loop, const LiveSession& session, std::size_t stream,
+                           const Descriptor& socket, std::string url, Callbacks callbacks)
     : port_(loop, socket, url),
       url_(std::move(url)),
       callbacks_(std::move(callbacks)),
       last_used_(BootClock::now()),
       longest_silence_(from_seconds(2e-3 * session.frame.segment_ms) + 3s),
-      playout_(session, last_used_),
+      playout_(session, stream, last_used_),
       beat_(loop.every(5ms, [this] {
         read();
         complain_of_silence();
@@ -51,15 +51,8 @@ void LiveReceiver::read() {
   hand_on(playout_.advance(BootClock::now()));
 }
 
-void LiveReceiver::hand_on(const PlayoutNews& news) const {
-  for (const PlayedSegment& played : news.played) {
-    if (const std::optional<Clip> clip = unpacked_clip(played.bytes)) {
-      callbacks_.play(played.segment, *clip);
-    } else {
-      callbacks_.complain(
-          {"content", "the sender's segments are not the video of `layercast send`"});
-    }
-  }
+void LiveReceiver::hand_on(PlayoutNews news) const {
+  for (PlayedSegment& played : news.played) callbacks_.play(std::move(played));
   for (const ReceiveReport& report : news.reports) callbacks_.report(report);
 }
 

@@ -1,13 +1,13 @@
 // Receives live video, and never sends a packet:
 //
-//     socket --> Playout --> each segment's clip, for a PlayerOutput or any other use
+//     socket --> Playout --> Unpacker --+--> PlayerOutput
+//                    segments      clips   +--> HlsWindow
 #pragma once
 
 #include <functional>
 #include <string>
 
 #include "live/complaint.h"
-#include "live/media/clip.h"
 #include "live/net/byte_port.h"
 #include "live/receive/playout.h"
 
@@ -16,14 +16,14 @@ namespace layercast::inline live {
 class LiveReceiver {
  public:
   struct Callbacks {
-    std::function<void(std::uint32_t segment, const Clip& clip)> play;
+    std::function<void(PlayedSegment)> play;
     std::function<void(const ReceiveReport&)> report;
     Complain complain;
   };
 
-  // `socket` listens on `url`.
-  LiveReceiver(Loop& loop, const LiveSession& session, const Descriptor& socket, std::string url,
-               Callbacks callbacks);
+  // `stream` counts from 0, and `socket` listens on `url`.
+  LiveReceiver(Loop& loop, const LiveSession& session, std::size_t stream, const Descriptor& socket,
+               std::string url, Callbacks callbacks);
 
   // Since the latest signed packet that was of use, or else since the start.
   Duration silence() const { return BootClock::now() - last_used_; }
@@ -33,7 +33,7 @@ class LiveReceiver {
  private:
   void listen();
   void read();
-  void hand_on(const PlayoutNews& news) const;
+  void hand_on(PlayoutNews news) const;
   void complain_of_silence() const;
 
   BytePort port_;

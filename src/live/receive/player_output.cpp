@@ -6,9 +6,12 @@ namespace layercast::inline live {
 
 PlayerOutput::PlayerOutput(Loop& loop, const Descriptor& descriptor, std::string name,
                            Duration frame, Complain complain)
-    : port_(loop, descriptor, std::move(name)), frame_(frame), complain_(std::move(complain)) {}
+    : loop_(loop),
+      port_(loop, descriptor, std::move(name)),
+      frame_(frame),
+      complain_(std::move(complain)) {}
 
-void PlayerOutput::write(std::uint32_t segment, const Clip& clip) {
+void PlayerOutput::write(const Clip& clip, bool is_paced) {
   // A player that reads only as it plays is behind by the segments that came early.
   constexpr Duration kMostBehind = std::chrono::seconds(10);
   if (has_lost_its_reader_) return;
@@ -16,16 +19,30 @@ void PlayerOutput::write(std::uint32_t segment, const Clip& clip) {
     complain_({"player", "the player does not read, so segments are left out"});
     return;
   }
-  const std::uint32_t frames = segment - last_segment_.value_or(segment);
-  last_segment_ = segment;
-  unwritten_.push_back(muxer_.write(clip, std::chrono::round<MediaTime>(frame_) * frames));
+  unwritten_.push_back(
+      {muxer_.write(clip), is_paced ? std::optional(BootClock::now()) : std::nullopt});
   if (unwritten_.size() == 1) write_on();
+}
+
+void PlayerOutput::hurry() {
+  for (Unwritten& next : unwritten_) next.paced_from.reset();
+}
+
+std::size_t PlayerOutput::bytes_due(const Unwritten& next) const {
+  const Duration elapsed = next.paced_from ? BootClock::now() - *next.paced_from : frame_;
+  return elapsed < frame_ ? next.clip.bytes_due(std::chrono::floor<MediaTime>(elapsed))
+                          : next.clip.bytes.size();
 }
 
 void PlayerOutput::write_on() {
   while (!unwritten_.empty()) {
-    const std::optional<std::size_t> count =
-        port_.write(ByteView(unwritten_.front()).subspan(written_of_first_));
+    const ByteView whole = unwritten_.front().clip.bytes;
+    const ByteView due = whole.first(bytes_due(unwritten_.front())).subspan(written_of_first_);
+    if (due.empty()) {
+      pause_ = loop_.after(std::chrono::milliseconds(2), [this] { write_on(); });
+      return;
+    }
+    const std::optional<std::size_t> count = port_.write(due);
     if (!count) {
       has_lost_its_reader_ = true;
       unwritten_.clear();
@@ -36,7 +53,7 @@ void PlayerOutput::write_on() {
       return;
     }
     written_of_first_ += *count;
-    if (written_of_first_ < unwritten_.front().size()) continue;
+    if (written_of_first_ < whole.size()) continue;
     unwritten_.pop_front();
     written_of_first_ = 0;
   }

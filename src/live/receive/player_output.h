@@ -16,21 +16,30 @@ class PlayerOutput {
   PlayerOutput(Loop& loop, const Descriptor& descriptor, std::string name, Duration frame,
                Complain complain);
 
-  // Segments must come in order.
-  void write(std::uint32_t segment, const Clip& clip);
+  // A clip that `is_paced` goes no sooner than a live encoder would write it, from now on.
+  void write(const Clip& clip, bool is_paced);
+  // Paces none of what it holds any more.
+  void hurry();
 
   bool has_written_all() const { return unwritten_.empty(); }
   bool has_lost_its_reader() const { return has_lost_its_reader_; }
 
  private:
-  void write_on();
+  struct Unwritten {
+    MuxedClip clip;
+    std::optional<Instant> paced_from;
+  };
 
+  void write_on();
+  std::size_t bytes_due(const Unwritten& next) const;
+
+  Loop& loop_;
   BytePort port_;
   Duration frame_;
   Complain complain_;
   Muxer muxer_;
-  std::optional<std::uint32_t> last_segment_;
-  std::deque<Bytes> unwritten_;
+  std::deque<Unwritten> unwritten_;
+  Subscription pause_;
   std::size_t written_of_first_ = 0;
   bool has_lost_its_reader_ = false;
 };

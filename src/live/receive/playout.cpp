@@ -5,10 +5,11 @@
 
 namespace layercast::inline live {
 
-Playout::Playout(const LiveSession& session, Instant now)
-    : decoder_(session.announcement),
+Playout::Playout(const LiveSession& session, std::size_t stream, Instant now)
+    : decoder_(session.announcement, stream),
       timeline_(session.timeline()),
       window_(session.announcement.window),
+      has_renditions_(session.announcement.streams[stream].renditions),
       listening_since_(now) {}
 
 void Playout::hear(ByteView datagram, Instant now) {
@@ -27,7 +28,10 @@ void Playout::hear(ByteView datagram, Instant now) {
   held.report.rendition = layers.back().layer;
   held.report.decoded = now - held.start;
   held.is_best = layers.back().layer == layers.back().layers;
-  held.bytes = std::move(layers.back().bytes);
+  for (DecodedLayer& layer : layers) {
+    if (has_renditions_) held.layers.clear();
+    held.layers.push_back(std::move(layer.bytes));
+  }
 }
 
 PlayoutNews Playout::advance(Instant now, bool is_last) {
@@ -36,7 +40,7 @@ PlayoutNews Playout::advance(Instant now, bool is_last) {
     close_first(now, news);
   for (auto& [segment, held] : held_) {
     if (held.is_played) continue;
-    if (!held.is_best || !follows_played(segment)) break;
+    if (!held.is_best || leads_in(segment)) break;
     play(held, now, news);
   }
   return news;
@@ -47,7 +51,7 @@ bool Playout::is_over(std::uint32_t segment, const Held& held, Instant now) cons
   // A stale packet makes a segment seem to have begun late, and it must not hold up those after it.
   Instant start = held.start;
   for (const auto& later : held_) start = std::min(start, later.second.start);
-  const bool starts_player = !held.is_played && !follows_played(segment);
+  const bool starts_player = !held.is_played && leads_in(segment);
   return now >=
          start + timeline_.deadline(0) + kGrace + (starts_player ? kPlayerSlack : Duration());
 }
@@ -55,8 +59,11 @@ bool Playout::is_over(std::uint32_t segment, const Held& held, Instant now) cons
 void Playout::play(Held& held, Instant now, PlayoutNews& news) {
   held.is_played = true;
   held.report.played = now - held.start;
-  last_played_ = held.report.segment;
-  news.played.push_back({held.report.segment, held.report.rendition, std::move(held.bytes)});
+  const std::uint32_t segment = held.report.segment;
+  news.played.push_back(
+      {segment, held.report.rendition, std::move(held.layers), leads_in(segment)});
+  if (!follows_played(segment)) after_gap_ = segment;
+  last_played_ = segment;
 }
 
 void Playout::close_first(Instant now, PlayoutNews& news) {

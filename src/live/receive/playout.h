@@ -19,7 +19,9 @@ namespace layercast::inline live {
 struct PlayedSegment {
   std::uint32_t segment = 0;
   std::uint32_t rendition = 0;  // From 1.
-  Bytes bytes;
+  // That rendition alone, or else the layers from the base up.
+  std::vector<Bytes> layers;
+  bool leads_in = false;  // See Playout::kLeadIn.
 };
 
 struct ReceiveReport {
@@ -45,12 +47,16 @@ class Playout {
  public:
   // For packets that the network held longer than others.
   static constexpr Duration kGrace = std::chrono::milliseconds(10);
-  // A player starts its clock with the first segment, and again after a gap. Such a segment is held
-  // for this much past its deadline, so that those after it come before the player needs them.
-  static constexpr Duration kPlayerSlack = std::chrono::milliseconds(40);
+  // A player starts its clock with the first segment, and again after a gap, once it has read as
+  // far ahead as it needs. Given a whole segment at once, it would start at once, and later find
+  // nothing ahead. So for this long it is led in: no segment goes early, and each should be handed
+  // over at the pace of its pictures.
+  static constexpr Duration kLeadIn = std::chrono::seconds(3);
+  // Those segments are held for this much longer than any other can be.
+  static constexpr Duration kPlayerSlack = std::chrono::milliseconds(20);
 
-  // It plays the session's first stream.
-  Playout(const LiveSession& session, Instant now);
+  // `stream` counts from 0.
+  Playout(const LiveSession& session, std::size_t stream, Instant now);
 
   void hear(ByteView datagram, Instant now);
   // What has become due. With `is_last`, all that it holds.
@@ -62,13 +68,16 @@ class Playout {
   struct Held {
     Instant start;
     ReceiveReport report;
-    Bytes bytes;
+    std::vector<Bytes> layers;
     bool is_best = false;
     bool is_played = false;
   };
 
   bool follows_played(std::uint32_t segment) const {
     return last_played_ && *last_played_ + 1 == segment;
+  }
+  bool leads_in(std::uint32_t segment) const {
+    return !follows_played(segment) || timeline_.frame_start(segment - after_gap_) < kLeadIn;
   }
   bool is_over(std::uint32_t segment, const Held& held, Instant now) const;
   void play(Held& held, Instant now, PlayoutNews& news);
@@ -77,10 +86,12 @@ class Playout {
   PacketDecoder decoder_;
   Timeline timeline_;
   std::uint32_t window_;
+  bool has_renditions_;
   Instant listening_since_;
   std::map<std::uint32_t, Held> held_;
   std::optional<std::uint32_t> last_closed_;
   std::optional<std::uint32_t> last_played_;
+  std::uint32_t after_gap_ = 0;  // The first of those that were played in a row.
 };
 
 }  // namespace layercast::inline live

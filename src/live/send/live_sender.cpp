@@ -32,7 +32,10 @@ LiveSender::LiveSender(Loop& loop, Parts parts)
       gatherer_(parts_.inputs.size(), std::chrono::round<MediaTime>(frame_),
                 [this](const Complaint& complaint) { complain(complaint); }),
       pacer_(frame_, is_live_, start_of(parts_.state.last)),
-      air_(loop, pacer_.queue(), [this](ByteView packet) { return parts_.fitter.encoder().sign(packet); }, parts_.socket, parts_.complain),
+      air_(
+          loop, pacer_.queue(),
+          [this](ByteView packet) { return parts_.fitter.encoder().sign(packet); }, parts_.socket,
+          parts_.complain),
       last_gathered_(BootClock::now()),
       worker_(loop) {
   for (const OpenInput& input : parts_.inputs) {

@@ -6,7 +6,11 @@ namespace layercast::inline live {
 
 PacedSocket::PacedSocket(Loop& loop, PacketQueue& queue, Sign sign, const UdpSender& socket,
                          Complain complain)
-    : loop_(loop), queue_(queue), sign_(std::move(sign)), socket_(socket), complain_(std::move(complain)) {}
+    : loop_(loop),
+      queue_(queue),
+      sign_(std::move(sign)),
+      socket_(socket),
+      complain_(std::move(complain)) {}
 
 void PacedSocket::wake() {
   const std::uint64_t overdue = queue_.overdue();

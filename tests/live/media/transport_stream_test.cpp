@@ -97,9 +97,9 @@ TEST(TransportStream, FindsItsStepAfterNoise) {
   EXPECT_EQ(only<MediaUnit>(Demuxer().push(stream)), with_timestamps({clip}));
 }
 
-TEST(TransportStream, KeepsAGapAndMendsAnotherClock) {
+TEST(TransportStream, ClosesAGapAndMendsAnotherClock) {
   const auto at = [](MediaTime start) { return made_up_clip({.start = start}); };
-  EXPECT_THAT(key_times_of({at(5s), at(6s), at(9s)}), ElementsAre(5s, 6s, 9s));
+  EXPECT_THAT(key_times_of({at(5s), at(6s), at(9s)}), ElementsAre(5s, 6s, 7s));
   EXPECT_THAT(key_times_of({at(5s), at(6s), at(1s), at(2s)}), ElementsAre(5s, 6s, 7s, 8s));
   EXPECT_THAT(key_times_of({at(5s), at(1h), at(1h + 1s)}), ElementsAre(5s, 6s, 7s));
 }
@@ -117,6 +117,18 @@ TEST(TransportStream, TimeNeverGoesBackAtAChangeOfRendition) {
     }
   }
   EXPECT_EQ(pictures, 50);
+}
+
+TEST(TransportStream, TellsHowMuchOfAClipALiveEncoderWouldHaveWritten) {
+  const MuxedClip muxed = Muxer().write(made_up_clip({.has_sound = false, .reordering = 80ms}));
+  const auto pictures_by = [&](MediaTime elapsed) {
+    return only<MediaUnit>(Demuxer().push(ByteView(muxed.bytes).first(muxed.bytes_due(elapsed))))
+        .size();
+  };
+  EXPECT_EQ(pictures_by(0ms), 1);
+  EXPECT_EQ(pictures_by(399ms), 10);
+  EXPECT_EQ(pictures_by(400ms), 11);
+  EXPECT_EQ(muxed.bytes_due(960ms), muxed.bytes.size());
 }
 
 TEST(PackedClip, ComesBackWholeOrNotAtAll) {

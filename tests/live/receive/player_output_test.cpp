@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "live/made_up_video.h"
+#include "os/memory_file.h"
 
 namespace layercast {
 namespace {
@@ -21,7 +22,7 @@ TEST(PlayersOutput, APlayerThatPausesLosesWholeSegmentsAndPlaysOn) {
   Complaints complaints;
   PlayerOutput output(loop, writing, "the pipe", 1s, complaints.complainer());
   const auto write = [&](std::uint32_t segment) {
-    output.write(segment, made_up_clip({.start = 2s + 1s * segment, .most_bytes = 20'000}));
+    output.write(made_up_clip({.start = 2s + 1s * segment, .most_bytes = 20'000}), false);
   };
   for (std::uint32_t segment = 0; segment < 40; ++segment) write(segment);
   EXPECT_THAT(complaints.text, testing::HasSubstr("does not read"));
@@ -40,6 +41,26 @@ TEST(PlayersOutput, APlayerThatPausesLosesWholeSegmentsAndPlaysOn) {
   EXPECT_EQ(units % 30, 0);
   EXPECT_THAT(units / 30, testing::AllOf(testing::Ge(14), testing::Lt(20)));
   EXPECT_EQ(demuxer.holes() + demuxer.stray_bytes(), 0);
+}
+
+TEST(PlayersOutput, LeadsAPlayerInAtThePaceOfThePictures) {
+  const MemoryFile file;
+  const Descriptor writing(open(file.path().c_str(), O_WRONLY | O_CLOEXEC));
+  Loop loop;
+  Complaints complaints;
+  PlayerOutput output(loop, writing, "the file", 1h, complaints.complainer());
+  Clip clip = made_up_clip({.pictures = 3, .has_sound = false});
+  clip.units.back().pts = clip.units.back().dts = 30min;
+  const auto pictures = [&] {
+    return only<MediaUnit>(Demuxer().push(as_bytes(read_file(file.path())))).size();
+  };
+  output.write(clip, true);
+  output.write(made_up_clip({.pictures = 5, .has_sound = false}), false);
+  ASSERT_TRUE(loop.run_until([&] { return pictures() >= 2; }, 1min));
+  EXPECT_EQ(pictures(), 2);
+  output.hurry();
+  ASSERT_TRUE(loop.run_until([&] { return output.has_written_all(); }, 1min));
+  EXPECT_EQ(pictures(), 8);
 }
 
 }  // namespace

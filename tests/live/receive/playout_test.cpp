@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 
 constexpr Duration kDeadline = 2s + Playout::kGrace;
+constexpr Duration kLeadingIn = kDeadline + Playout::kPlayerSlack;
 
 class Playing : public testing::Test {
  protected:
@@ -41,7 +42,7 @@ class Playing : public testing::Test {
 
   // In steps of a millisecond.
   void listen(Duration from = 0s) {
-    Playout playout(session_for(state->planner.scenario(), "", encoder.announcement()),
+    Playout playout(session_for(state->planner.scenario(), "", encoder.announcement()), 0,
                     Instant(from));
     auto packet = air.lower_bound(from);
     for (Duration now = from; now < air.rbegin()->first + 3s; now += 1ms) {
@@ -49,7 +50,9 @@ class Playing : public testing::Test {
         playout.hear(packet->second, Instant(packet->first));
       const PlayoutNews news = playout.advance(Instant(now));
       for (const PlayedSegment& played : news.played) {
-        EXPECT_EQ(played.bytes, renditions_of(played.segment)[played.rendition - 1]);
+        EXPECT_THAT(played.layers,
+                    ElementsAre(renditions_of(played.segment)[played.rendition - 1]));
+        if (played.leads_in) leading_in.push_back(played.segment);
         order.push_back(std::to_string(played.segment) + ":" + std::to_string(played.rendition));
         times[played.segment] = now;
       }
@@ -63,23 +66,23 @@ class Playing : public testing::Test {
   PacketEncoder encoder{plan, {1}};
   std::multimap<Duration, Bytes> air;
   std::vector<std::string> order;
+  std::vector<std::uint32_t> leading_in;
   std::map<std::uint32_t, Duration> times;
   std::map<std::uint32_t, ReceiveReport> reports;
 };
 
 TEST_F(Playing, GivesTheBestAtTheDeadlineOrAsSoonAsItCannotGetBetter) {
-  send(0, 0s);
-  send(1, 1s, only_renditions_to(1));
-  send(2, 2s, only_renditions_to(2));
-  send(3, 3s);
-  send(4, 4s);
+  for (const std::uint32_t segment : {0, 1, 2, 5, 6}) send(segment, segment * 1s);
+  send(3, 3s, only_renditions_to(1));
+  send(4, 4s, only_renditions_to(2));
   listen();
-  EXPECT_THAT(order, ElementsAre("0:3", "1:1", "2:2", "3:3", "4:3"));
-  EXPECT_EQ(times[0], kDeadline + Playout::kPlayerSlack);
-  EXPECT_EQ(times[1], 1s + kDeadline);
-  EXPECT_EQ(times[2], 2s + kDeadline);
-  EXPECT_LT(times[4], 4s + 1500ms);
-  EXPECT_EQ(reports[4].packets, 130);
+  EXPECT_THAT(order, ElementsAre("0:3", "1:3", "2:3", "3:1", "4:2", "5:3", "6:3"));
+  EXPECT_THAT(leading_in, ElementsAre(0, 1, 2));
+  EXPECT_EQ(times[2], 2s + kLeadingIn);
+  EXPECT_EQ(times[3], 3s + kDeadline);
+  EXPECT_EQ(times[4], 4s + kDeadline);
+  EXPECT_LT(times[6], 6s + 1500ms);
+  EXPECT_EQ(reports[6].packets, 130);
 }
 
 TEST_F(Playing, KnowsTheDeadlineThoughTheFirstPacketsAreLostAndTheSenderWasLate) {
@@ -88,10 +91,10 @@ TEST_F(Playing, KnowsTheDeadlineThoughTheFirstPacketsAreLostAndTheSenderWasLate)
        [](const TimedPacket& packet) { return packet.layer == 1 && packet.air_time > 300ms; });
   listen();
   EXPECT_THAT(order, ElementsAre("0:3", "1:1"));
-  EXPECT_EQ(times[1], 1300ms + kDeadline);
+  EXPECT_EQ(times[1], 1300ms + kLeadingIn);
 }
 
-TEST_F(Playing, CountsAGapAndGivesThePlayerSlackAfterIt) {
+TEST_F(Playing, CountsAGapAndLeadsThePlayerInAfterIt) {
   send(0, 0s);
   send(1, 1s, [](const TimedPacket& packet) { return packet.air_time < 50ms; });
   send(5, 5s);
@@ -99,7 +102,8 @@ TEST_F(Playing, CountsAGapAndGivesThePlayerSlackAfterIt) {
   EXPECT_THAT(order, ElementsAre("0:3", "5:3"));
   EXPECT_EQ(reports.at(1).rendition, 0);
   EXPECT_EQ(reports[5].unheard_before, 3);
-  EXPECT_EQ(times[5], 5s + kDeadline + Playout::kPlayerSlack);
+  EXPECT_EQ(times[5], 5s + kLeadingIn);
+  EXPECT_THAT(leading_in, ElementsAre(0, 5));
 }
 
 TEST_F(Playing, JoinsAtAnyTimeAndCallsNothingLostThatWentBefore) {
@@ -117,14 +121,14 @@ TEST_F(Playing, ReplaysAndLatePacketsChangeNothing) {
   send(1, 3500ms);
   listen();
   EXPECT_THAT(order, ElementsAre("0:1", "1:3", "2:2"));
-  EXPECT_EQ(times[2], 2s + kDeadline);
+  EXPECT_EQ(times[2], 2s + kLeadingIn);
 }
 
 TEST_F(Playing, AStalePacketHoldsNothingUp) {
   send(1, 0s, only_renditions_to(1));
   send(0, 1500ms, [](const TimedPacket& packet) { return packet.air_time < 50ms; });
   listen();
-  EXPECT_EQ(times.at(1), kDeadline + Playout::kPlayerSlack);
+  EXPECT_EQ(times.at(1), kLeadingIn);
 }
 
 }  // namespace

@@ -24,7 +24,8 @@ class Fitting : public testing::Test {
       Bytes decoded;
       for (const TimedPacket& packet : fitted.sent.packets) {
         if (packet.layer != index + 1) continue;
-        for (DecodedLayer& layer : decoder.receive(fitter.encoder().sign(packet.bytes))) decoded = std::move(layer.bytes);
+        for (DecodedLayer& layer : decoder.receive(fitter.encoder().sign(packet.bytes)))
+          decoded = std::move(layer.bytes);
       }
       EXPECT_EQ(decoded.size() >= std::max(sizes[index], 1U), fitted.sent.is_sent[index]);
       renditions[index].resize(decoded.size());
