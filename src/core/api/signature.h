@@ -8,12 +8,11 @@
 #include <cstdint>
 
 #include "core/base/bytes.h"
+#include "core/coding/header/sizes.h"
 #include "core/coding/plan.h"
 #include "layercast/encoder.h"
 
 namespace layercast::inline api {
-
-inline constexpr std::size_t kSignatureBytes = 64;
 
 using PublicKey = decltype(Announcement::public_key);
 

@@ -12,6 +12,7 @@
 #include "core/base/ranges.h"
 #include "core/channel/loss_model.h"
 #include "core/coding/code.h"
+#include "core/coding/header/sizes.h"
 #include "core/scenario/ladder.h"
 #include "core/scenario/limits.h"
 #include "core/timeline/timeline.h"
@@ -96,6 +97,10 @@ struct Coding {
   std::vector<std::uint32_t> packets;
   std::vector<std::uint8_t> modes;
   Bearers bearers = Bearers::kFree;
+  // kLayer saves up to 63 bytes of each packet, and a receiver all but one check for each layer. It
+  // is off, because one stranger's packet can then spoil a segment. Turn it on where nobody else
+  // can send. See journal/decisions/layer-signatures.md.
+  Signing signing = Signing::kPacket;
 };
 
 // A modulation and coding scheme. Slots are equally long in all of them.
