@@ -7,6 +7,8 @@ from numpy.typing import NDArray
 
 LINE_BYTES = 64
 LANE_BYTES = 16
+CHECKSUM_BYTES = 16
+TRAILER_BYTES = CHECKSUM_BYTES + 4
 MODULUS = 2**128 + 2**7 + 2**2 + 2 + 1
 PACKET_KEYS, POINTS, MASK = range(3)
 QUARTERS = [(i, 4 + i, 8 + i, 12 + i) for i in range(4)] + [
@@ -14,18 +16,32 @@ QUARTERS = [(i, 4 + i, 8 + i, 12 + i) for i in range(4)] + [
 ]
 
 
+def share_bytes(packets: int) -> int:
+    """Of the trailer, in each packet of a layer."""
+    return -(-TRAILER_BYTES // packets) if packets else 0
+
+
+def trailer_of(checksum: int, length: int) -> bytes:
+    return checksum.to_bytes(CHECKSUM_BYTES, "little") + struct.pack("<I", length)
+
+
 def layer_checksum(
     content: bytes, *, run: int, segment: int, layer: int, seed: int, packet_bytes: int
 ) -> int:
-    """What the headers of this layer must carry."""
+    """What the plan and the trailer of this layer must carry."""
     key = struct.pack("<III", segment, layer, seed)
-    packets = [content[at : at + packet_bytes] for at in range(0, len(content), packet_bytes)]
+    pieces = [content[at : at + packet_bytes] for at in range(0, len(content), packet_bytes)]
+    share, trailer = share_bytes(len(pieces)), trailer_of(0, len(content))
+    packets = [
+        piece.ljust(packet_bytes, b"\0") + trailer[number * share :][:share]
+        for number, piece in enumerate(pieces)
+    ]
     keys = np.frombuffer(chacha20(key, PACKET_KEYS, 16 * len(packets)), "<u8").reshape(-1, 2)
     lane_point, line_point = divmod(int.from_bytes(chacha20(key, POINTS, 32), "little"), 2**128)
     value = 0
     for lane in range(0, LINE_BYTES, LANE_BYTES):
         of_lane = 0
-        for at in range(lane, lane + packet_bytes, LINE_BYTES):
+        for at in range(lane, lane + packet_bytes + share, LINE_BYTES):
             column = (each[at : at + LANE_BYTES].ljust(LANE_BYTES, b"\0") for each in packets)
             words = np.frombuffer(b"".join(column), "<u8").reshape(-1, 2) ^ keys
             of_lane = _field_product(of_lane, line_point) ^ _carryless_dot(words[:, 0], words[:, 1])
@@ -35,7 +51,7 @@ def layer_checksum(
 
 def mask(run: int, segment: int, layer: int, length: int, packet_bytes: int) -> int:
     """The only part of a checksum that depends on the run."""
-    key = struct.pack("<IIQII", segment, layer, run, length, packet_bytes)
+    key = struct.pack("<IIQII", segment, layer, run, -(-length // packet_bytes), packet_bytes)
     return int.from_bytes(chacha20(key, MASK, 16), "little")
 
 

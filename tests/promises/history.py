@@ -14,6 +14,8 @@ from typing import TypeVar
 # A delay between the two readings can only lower it, and the lab's must agree with the recorder's.
 _EPOCH = max(time.time() - time.monotonic() for _ in range(100))
 _BOOT_EPOCH = max(time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) for _ in range(100))
+# In place of a byte that no packet had.
+UNHEARD = -1
 # Towers stand among the writers of reports from this number on.
 FIRST_TOWER_WRITER = 0xFFFF0000
 # Stands in a report's segment for the record of the incarnation itself.
@@ -81,8 +83,9 @@ class Heard(SegmentEvent):
     slots: int
     # Slots that had other bytes than an earlier copy, from either tower.
     differing: int
-    # For each layer its number, and the checksum, bytes of payload and seed in its packets.
-    checksums: list[list[int]]
+    # For each layer its number, the bytes of video and the seed in its packets, and then each byte
+    # of its trailer, or UNHEARD.
+    layers: list[list[int]]
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,4 +1,4 @@
-"""A packet's header, as far as the checker needs it."""
+"""A packet in the feed or a ring, as far as the checker needs it. See docs/internals/coding.md."""
 
 import struct
 from dataclasses import dataclass
@@ -6,33 +6,44 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-# The layers below and above, run, segment, seed, the plan's digest, the layer's checksum, and the
-# slot with the fields that share its word.
-HEADER = struct.Struct("<2xB5xQIIQ16s8xQ")
+from promises.checksum import TRAILER_BYTES, share_bytes
+
+# The label's bytes of payload, run, slot, seed and digest. Then the header's segment and last word.
+LABEL_AND_HEADER = struct.Struct("<4xIQIIQ16xI4xQ")
 HEADER_WORDS = 8
 RUN_WORD = 1
-SLOTS = 2**24
+SEGMENT_WORD = 6
+SOURCE_ROW = 0
+TAGS = 2**14
 
 
 @dataclass(frozen=True)
-class Header:
+class Packet:
     layer: int
     run: int
     segment: int
     slot: int
+    # With the header's own tag, so that a wrong one shows as another plan.
     digest: int
-    checksum: int
     packet_bytes: int
     seed: int
+    # The bytes of its layer's trailer that it carries uncoded, by their places.
+    trailer: dict[int, int]
 
     @staticmethod
-    def parse(packet: bytes) -> "Header":
-        layers, run, segment, seed, digest, stated, word = HEADER.unpack_from(packet)
-        checksum, packet_bytes = int.from_bytes(stated, "little"), word // SLOTS % 2**16
-        layer, slot = layers % 16 + 1, word % SLOTS
-        return Header(layer, run, segment, slot, digest, checksum, packet_bytes, seed)
+    def parse(packet: bytes) -> "Packet":
+        payload_bytes, run, slot, seed, digest, segment, word = LABEL_AND_HEADER.unpack_from(packet)
+        below, sources, kind, row = (
+            word >> first & 2**bits - 1 for first, bits in ((0, 4), (4, 14), (20, 2), (22, 18))
+        )
+        share = share_bytes(sources)
+        packet_bytes = payload_bytes - share
+        places = range(row * share, TRAILER_BYTES) if kind == SOURCE_ROW else range(0)
+        trailer = dict(zip(places, packet[LABEL_AND_HEADER.size + packet_bytes :][:share]))
+        tagged = digest - digest % TAGS + (word >> 50)
+        return Packet(below + 1, run, segment, slot, tagged, packet_bytes, seed, trailer)
 
 
 def segments_of(headers: NDArray[np.uint64]) -> NDArray[np.uint64]:
-    """Of many headers, each a row of words."""
-    return headers[:, 2] % np.uint64(2**32)
+    """Of many labels and headers, each a row of words."""
+    return headers[:, SEGMENT_WORD] % np.uint64(2**32)

@@ -6,13 +6,14 @@ Agreeing with the simulation cannot show this, because the two share their decod
 import random
 import subprocess
 import tempfile
+from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 
-from promises.checksum import layer_checksum
-from promises.history import Heard, History
+from promises.checksum import layer_checksum, trailer_of
+from promises.history import UNHEARD, Heard, History
 from promises.judge.export import Mask, Outcomes
 from promises.judge.findings import Findings, Rule
 from promises.run_directory import Batch, RunDirectory
@@ -54,11 +55,10 @@ class LayerSample:
         )
 
     def check(self, program: Path, history: History, findings: Findings) -> None:
-        aired = {
-            (heard.segment, layer): (stated, heard.run, packet_bytes, seed)
-            for heard in history.of(Heard)
-            for layer, stated, packet_bytes, seed in heard.checksums
-        }
+        aired: dict[tuple[int, int], list[list[int]]] = defaultdict(list)
+        for heard in history.of(Heard):
+            for layer, *stated in heard.layers:
+                aired[heard.segment, layer].append([heard.run, *stated])
         for claim in self._claims:
             before = self._run.settings.home_of(claim.phone).layers_before
             for layer, decoded in enumerate(self._decode(program, claim), start=1):
@@ -68,14 +68,9 @@ class LayerSample:
                 if source:
                     is_true = decoded == source.read_bytes()
                 elif (claim.segment, before + layer) in aired:
-                    stated, run, packet_bytes, seed = aired[claim.segment, before + layer]
-                    is_true = decoded is not None and stated == layer_checksum(
-                        decoded,
-                        run=run,
-                        segment=claim.segment,
-                        layer=before + layer,
-                        seed=seed,
-                        packet_bytes=packet_bytes,
+                    is_true = decoded is not None and all(
+                        self._is_as_stated(decoded, claim.segment, before + layer, stated)
+                        for stated in aired[claim.segment, before + layer]
                     )
                 else:
                     continue
@@ -83,6 +78,17 @@ class LayerSample:
                 if not is_true:
                     what = "cannot be decoded again" if decoded is None else "is false"
                     findings.violate(Rule.TRUE_LAYERS, f"layer {layer} {what} in {claim}")
+
+    def _is_as_stated(self, content: bytes, segment: int, layer: int, stated: list[int]) -> bool:
+        """By the stored plan, and by each byte of the trailer that a tower was heard to send."""
+        run, packet_bytes, seed, *heard = stated
+        checksum = layer_checksum(
+            content, run=run, segment=segment, layer=layer, seed=seed, packet_bytes=packet_bytes
+        )
+        trailer = trailer_of(checksum, len(content))
+        return trailer == self._run.plan(segment).trailers[layer - 1] and all(
+            byte in (UNHEARD, right) for byte, right in zip(heard, trailer, strict=True)
+        )
 
     def _take(self, segment: int, outcomes: Outcomes, among: Mask, wanted: int) -> int:
         phones = np.flatnonzero(among & (outcomes.layer > 0)).tolist() if wanted else []

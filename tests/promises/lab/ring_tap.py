@@ -10,6 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
+from promises.checksum import TRAILER_BYTES
 from promises.history import Log, Released, Started, Withheld, from_boot_clock, now
 from promises.packets import HEADER_WORDS, RUN_WORD, segments_of
 
@@ -52,7 +53,8 @@ def frames_in(ring: bytes) -> dict[int, Frame]:
         return -(-size // LINE_BYTES)
 
     count, slots, packet_bytes = SHAPE.unpack_from(ring)
-    frame_bytes = LINE_BYTES * (1 + lines(slots) + slots * (1 + lines(packet_bytes)))
+    stride = 1 + lines(packet_bytes + TRAILER_BYTES)
+    frame_bytes = LINE_BYTES * (1 + lines(slots) + slots * stride)
     frames = {}
     for start in range(len(ring) - count * frame_bytes, len(ring), frame_bytes):
         segment, final, origin = FRAME_HEAD.unpack_from(ring, start)

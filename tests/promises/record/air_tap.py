@@ -8,10 +8,11 @@ from typing import Any
 
 import xxhash
 
+from promises.checksum import TRAILER_BYTES
 from promises.cluster import Node
-from promises.history import Aired, Heard, Log, Started, now
+from promises.history import UNHEARD, Aired, Heard, Log, Started, now
 from promises.link import Link, stay_linked
-from promises.packets import Header
+from promises.packets import Packet
 from promises.schema import message
 
 ASK_TIME_S = 0.1
@@ -24,7 +25,8 @@ class _TowerSegment:
     digests: set[int] = field(default_factory=set)
     slots: int = 0
     differing: int = 0
-    checksums: dict[int, list[int]] = field(default_factory=dict)
+    # By the layer's number, its bytes of video and its seed.
+    trailers: dict[tuple[int, int, int], dict[int, int]] = field(default_factory=dict)
 
 
 @dataclass
@@ -79,7 +81,7 @@ class AirTap:
             self._log.add(Started(arrived, tower, run, earliest, latest))
 
     def _hear(self, tower: str, packet: bytes, arrived: float) -> None:
-        header = Header.parse(packet)
+        header = Packet.parse(packet)
         run, number, digest = header.run, header.segment, header.digest
         segment = self._open.get((run, number)) or self._begin(run, number, arrived)
         if tower not in segment.towers:
@@ -91,7 +93,8 @@ class AirTap:
         content = xxhash.xxh3_64_intdigest(packet)
         heard.slots += 1
         heard.differing += segment.packets.setdefault(header.slot, content) != content
-        heard.checksums[header.layer] = [header.checksum, header.packet_bytes, header.seed]
+        layer = header.layer, header.packet_bytes, header.seed
+        heard.trailers.setdefault(layer, {}).update(header.trailer)
 
     def _begin(self, run: int, number: int, arrived: float) -> _Segment:
         self.first_aired.setdefault((run, number), arrived)
@@ -102,5 +105,8 @@ class AirTap:
 
     def _sum_up(self, run: int, number: int) -> None:
         for tower, heard in self._open.pop((run, number)).towers.items():
-            checksums = [[layer, *stated] for layer, stated in heard.checksums.items()]
-            self._log.add(Heard(now(), tower, run, number, heard.slots, heard.differing, checksums))
+            layers = [
+                [*layer, *(trailer.get(place, UNHEARD) for place in range(TRAILER_BYTES))]
+                for layer, trailer in heard.trailers.items()
+            ]
+            self._log.add(Heard(now(), tower, run, number, heard.slots, heard.differing, layers))
