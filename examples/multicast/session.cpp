@@ -6,7 +6,7 @@
 namespace multicast {
 namespace {
 
-constexpr std::string_view kFormat = "layercast-multicast-1";
+constexpr std::string_view kFormat = "layercast-multicast-2";
 
 }  // namespace
 
@@ -15,7 +15,8 @@ void write_session(const Session& session, const std::filesystem::path& path) {
   std::ofstream out(draft);
   out << kFormat << '\n'
       << session.group << ' ' << session.port << '\n'
-      << session.file_bytes << ' ' << session.announcement.window << '\n';
+      << session.file_bytes << ' ' << session.announcement.window << ' '
+      << session.announcement.seed << ' ' << session.announcement.signs_each_packet << '\n';
   for (const unsigned byte : session.announcement.public_key) out << std::hex << byte << ' ';
   if (!(out << std::endl)) throw std::runtime_error("cannot write " + path.string());
   std::filesystem::rename(draft, path);
@@ -27,7 +28,8 @@ Session read_session(const std::filesystem::path& path) {
   Session session;
   std::string format;
   in >> format >> session.group >> session.port >> session.file_bytes >>
-      session.announcement.window;
+      session.announcement.window >> session.announcement.seed >>
+      session.announcement.signs_each_packet;
   for (std::uint8_t& byte : session.announcement.public_key) {
     unsigned value = 0;
     in >> std::hex >> value;

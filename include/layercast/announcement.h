@@ -21,7 +21,7 @@ struct StreamLayout {
 // All that a receiver must know before it listens. It is no secret, but it must reach the receiver
 // by a way that strangers cannot alter, such as HTTPS.
 struct Announcement {
-  // The Ed25519 key that every packet of this broadcast is signed with.
+  // The Ed25519 key that this broadcast is signed with.
   std::array<std::uint8_t, 32> public_key{};
   // A decoder holds the newest segment and those before it, this many in all. The encoder's figure
   // is enough for packets that come two seconds after their deadline. A receiver may raise it.
@@ -30,6 +30,10 @@ struct Announcement {
   std::vector<StreamLayout> streams{};
   // The run of a cluster whose packets these are. 0 for those of a PacketEncoder.
   std::uint64_t run = 0;
+  // The scenario's, from which the coefficients follow.
+  std::uint64_t seed = 1;
+  // False if the scenario has `coding.sign = "layer"`.
+  bool signs_each_packet = true;
 
   bool operator==(const Announcement&) const = default;
 };

@@ -34,9 +34,10 @@ struct PacketCounts {
 // What a packet says of itself.
 struct HeardPacket {
   std::uint32_t segment = 0;
-  // Among the segment's slots, from 0, in the order of time.
-  std::uint32_t slot = 0;
-  // Whether its signature was checked. If not, a stranger may have made it up.
+  // Which 1,024th of the segment's slots it is in, from 0, in the order of time.
+  std::uint32_t phase = 0;
+  // Whether its signature was checked. If not, a stranger may have made it up. Where only layers
+  // are signed: whether it was used, and a layer of its segment has proved true.
   bool is_verified = false;
 
   bool operator==(const HeardPacket&) const = default;
@@ -51,6 +52,9 @@ struct HeardPacket {
 //   has left the window.
 // - A datagram that the sender did not sign changes nothing but the counts.
 // - It holds no more than the sender's packets of the segments in the window.
+//
+// Where only layers are signed, the first always holds, and the others while nobody else sends. An
+// empty layer then needs some other layer of its stream and segment.
 //
 // One thread at a time may use it.
 class PacketDecoder {

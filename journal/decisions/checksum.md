@@ -27,16 +27,23 @@ Take two inputs of K packets with L lines each, which differ. They are fixed bef
 5. Otherwise it takes that constant on at most a share (L + 2) / 2^128 of the points (r, s), by the lemma of Schwartz and Zippel.
    The points are independent of the packets' keys.
 
-A payload has at most 1,024 lines, so the sum is below 2^-64 + 2^-117. The columns share their keys, which the proof allows, since
-it looks at one column only. If the run, segment, layer, length or payload differs, the two masks are independent and uniform, and
+A payload has at most 1,025 lines, so the sum is below 2^-64 + 2^-117. The columns share their keys, which the proof allows, since
+it looks at one column only. If the run, segment, layer, K or payload differs, the two masks are independent and uniform, and
 the checksums agree with a chance of 2^-128.
+
+The checksum travels [in the coded bytes](lean-header.md), so it can be damaged too. The input is then all else: the video, the length
+and the padding, with zeros in the checksum's place. If the input is whole, a damaged checksum never passes. If it is not, the two hashes
+must differ by just the checksum's damage, which is the given constant of step 4. A packet's share may be copied into others by decoding,
+so the damage may depend on the true checksum. The mask makes that uniform whatever the key is, so the key is still uniform given the damage.
 
 It assumes two things.
 
 - **ChaCha20's streams are as good as uniform.** The coefficient seed has 32 bits, so no statement over the seed alone could go below
   2^-32. The chance is over the cipher, taken as a random function. SplitMix64 would have been cheaper. But the same seed draws the rows,
   which decide where a flip is copied to, and we would have had to assume that two streams of a weak generator are unrelated.
-- **The damage takes no notice of the key.** Whoever reads a header can forge a layer. Signatures are for that.
+- **The damage takes no notice of the key.** Whoever has the seed can forge a layer. Signatures are for that. The same assumption leaves
+  out a mixture of two contents that were sent as one layer of one segment, since their two checksums share a mask. The plan's tag keeps
+  those apart, and promise 2 says that they do not exist.
 
 The bound is tight: a flip is missed whenever the keyed word beside it is zero. It is above the 2^-64 that we aimed at by one part
 in 2^53. Only a key as long as the layer removes that term, and it takes 2.4 times as long.
@@ -122,7 +129,7 @@ that plays only one phone pays about 3 µs more than before, and one of two brea
 
 - **The run is only in the mask.** The checker compares a rehearsal's plans with a simulation's, which has another run. It takes the
   masks off, and still compares every bit. With the run in the key, it could only have left the checksums out.
-- **Phones share the key and the mask,** which follow from a header. Each has its own sums.
+- **Phones share the key and the mask,** which follow from a header and the announcement. Each has its own sums.
 - **Stored plans keep XXH3,** through the library's own function. Our copy of its inner loop for three kernels is deleted, so their
   phones decode one at a time. A phone of versions 3 and 4 also hashed the last packet's padding, so it still does: a flip there
   decides an outcome.

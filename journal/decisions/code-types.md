@@ -32,8 +32,7 @@ not read.
 
 ## What is left
 
-The header of 64 bytes still has the retired codes' bits, since all versions share its layout. It belongs in `stored/` once today's header
-has a layout of its own. `SegmentIndex` names the retired codes twice: for local rows that are copies, and for the order of rounds.
+`SegmentIndex` names the retired codes twice: for local rows that are copies, and for the order of rounds.
 
 We had expected the source to shrink by 170 lines. It grew by about 470, since each type declares the same few functions and has a
 header of its own.

@@ -1,49 +1,77 @@
 # A header of 16 bytes
 
-**Not in use yet.** The header and the trailer can be written and read, and have tests and a fuzzer. No packet has them. The figures below
-are calculated.
+A packet has 16 bytes of header where it had 64. A layer's checksum and length travel in its coded bytes, which mostly costs one byte
+more. [The manual](../../docs/internals/coding.md#a-packet) has the layout.
 
 ## The problem
 
-A packet carries 64 bytes of header and 64 of signature. At MCS 4 only 297 of a subframe's 453 bytes are video. Kestrel Arena needs
-8,924 kbit/s on the wire.
+A packet carried 64 bytes of header and 64 of signature. At MCS 4 only 297 of a subframe's 453 bytes were video, and Kestrel Arena needed
+8,924 kbit/s on the wire. FLUTE's header has 16 bytes. A study of where air time goes found 7 to 25% in the packet's format, and only
+1 to 3% in better codes, so we built no new code.
 
-## Where each field goes
+## Where each field went
 
-| Field | Bits today | Goes to |
+| Field | Bits before | Now |
 |---|---|---|
 | Segment | 32 | The header, 32. The library lets a sender use nearly all of them. |
-| Empty layers | 16 | The header, 16 |
+| Empty layers, and the number of layers | 20 | The header, 16 |
 | Layer, code and its shape, kind and number of the row | 51 | The header, 42, and 14 more for K. The scenario's limits fit. |
 | Slot | 24 | The header, as a phase of 10 bits. A live receiver needs it only to find a deadline. |
-| The plan's digest | 64 | 14 bits in the header, and all in the trailer |
+| The plan's digest | 64 | The header, as a tag of 14 bits |
 | Length and checksum | 160 | The trailer |
-| Version, run, seed, number of layers | 108 | The announcement, and what is signed |
+| Version, run, seed | 104 | The announcement. Each signature covers them. |
 | Mode, bytes of payload | 24 | Nowhere. A radio knows its bearer, and a datagram its length. |
 | The header's check | 24 | Nowhere on air |
 
-The trailer has 28 bytes, so a layer of 28 packets or more pays one byte in each. Kestrel Arena then has 81 bytes a packet for 128. A plan
-with 74 gave 8,534 kbit/s, which scales to 8,588.
+Each source packet has an equal share of the trailer behind its video, so no scenario's K changes, and neither does any plan.
 
-## Options
+## The hash and the trailer
+
+The checksum lies among the bytes that it covers, in each packet's last line. The phones of a batch read the same strips.
+
+| Option | Why not |
+|---|---|
+| Mask the last line in the hash's loop | Five loops would change. Flips in the masked bytes would do no harm, which changes outcomes under `corrupt`. The length would need a coefficient of its own. |
+| Decode the shares as a strip of their own | A sixteenth more XOR work |
+| Solve for a trailer that makes the hash a constant | One byte in each of 16 packets reaches only 71 bits of one column's sum, and the system may be singular. |
+| **Take the 16 bytes out, hash, and put them back** | Chosen |
+
+We had planned the first, believing that nobody may write to a shared strip. But a strip is one thread's copy, and its phones take turns.
+So the hash's loops and their proof stay as they were, the length and the padding are hashed like video, and every flip in a packet that
+a phone uses still fails it. The pinned outcomes under corruption did not move.
+
+## A second plan
+
+The first design had the plan's whole digest in the trailer. The digest covers the checksums, so the hash could not have covered it, and
+every block of a carrier would have kept 8 more bytes free. We left it out.
+
+- **Hosts** see the whole digest in the label, and report every plan that they heard, as before.
+- **A receiver** sees a second plan by its tag, and misses one in 16,384. If the two plans have the same bytes, their packets are rows
+  of the same sources, and mixing them does no harm. If the bytes differ, a mixed layer fails its checksum. What is left is that one
+  layer may come from each, if a sender encodes a segment twice against the library's rules and the tags agree.
+
+## The label
+
+In the feed and the ring, a payload starts on a cache line, so 48 bytes lie free before each header. They hold what a real receiver has
+from its announcement and its radio, and for hosts the slot and the digest. A check over the line shows a slot that is half overwritten.
+Sending only the bare packets would save the feed 4%, but a host would then have to write labels, and to learn each plan by another way.
+A test spoils the slot and the digest of every label, and phones decode as before.
+
+## Other choices
 
 - **10 bytes,** with the empty layers in the trailer. A phone that has decoded the base would know them just as well. But an empty base,
-  or an empty stream, would need packets of its own and a decode, where any one header is enough today. That changes outcomes and the
+  or an empty stream, would need packets of its own and a decode, where any one header is enough. That changes outcomes and the
   planner's odds, to save 0.5% of Kestrel's rate.
-- **A header that grows by two bytes where a layer is empty.** A carrier must be sized for the longer one anyway.
-- **The whole slot** would leave 6 bits for the plan.
-
-## What using it takes
-
-1. **The hash must pass over the shares.** They lie in a packet's last line, and a batch's phones read the same strips, so nobody may
-   clear them. Mask that line in the hash's loop. Decoding them as a strip of their own would add a sixteenth to the XOR rows' work.
-2. **The length must leave the mask.** A phone learns it only by decoding, and shares no recovered byte, so each would run ChaCha20 for each
-   layer. Make it one more coefficient of the polynomial.
-3. **A label in the ring.** Payloads start on a cache line, so 48 bytes are free before each header. The feed can put the run, the mode,
-   the length, the whole digest and a check there. Hosts need the digest for `plans_heard`, the checker finds packets in a ring by their
-   run, and a half-overwritten slot must be seen. The phones' decoding must read nothing there that a radio would not know.
-4. **The announcement** gains the version, the seed and the number of layers, and a signature must cover them. The seed cannot come from the
-   public key, or the library and `simulate` would send different rows.
-5. **A carrier's payload** must leave room for the share, which is 28 bytes at K = 1. Either reserve that, or let the payload depend on K.
-6. **Flipped bits** can fall into a share that holds no trailer byte, where they do no harm. That changes a few outcomes under `corrupt`.
-7. The 64-byte header moves to `stored/`, the checker is ported, and a planted bug swaps two layers.
+- **The number of layers stayed on air,** at no cost. K tells whether a packet's own layer is empty, so that bit gave way to a 1 that ends
+  the list. A receiver of one stream still needs no layout.
+- **The seed is announced.** Drawing it from the public key would have spared programs a new field. But the library would then send other
+  rows than `simulate`, and a cluster's packets could not be passed on. It defaults to the scenario's default, so a program that
+  publishes only the key and the window works as long as it sets no seed.
+- **The phase rounds down,** to the first slot that it may stand for. The first draft rounded up, which would have let a receiver take a
+  deadline to be sooner than it is.
+- **No header names its run.** A stranger's packet used to be rejected by its run, and now costs a signature check. An attacker could
+  always force that.
+- **Repeats are not on air.** The first draft refused a random code that sends its sources twice, which the planner does choose. No
+  decoder reads that flag.
+- **The model of a phone's work still counts the lines of `packet_bytes`.** Where that is a multiple of 64, the share begins one line more.
+  Sizing times real phones, so only the planner's choice between codes sees the difference, and both codes pay it.

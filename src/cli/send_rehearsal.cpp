@@ -4,7 +4,7 @@
 #include "cli/progress_line.h"
 #include "cli/send.h"
 #include "cluster/control/registry/running_cluster.h"
-#include "core/api/signature.h"
+#include "core/api/announcing.h"
 #include "core/scenario/wording.h"
 #include "live/send/cluster_sender.h"
 
@@ -20,7 +20,8 @@ ExitStatus send_rehearsal(const Path& cluster_directory, const StationOptions& p
   const auto begin = [&](const RunSettings& run) -> PacedSocket::Sign {
     station.check_mtu(run.scenario);
     signer.emplace(station.open_session(run.scenario, run.id).key);
-    return [&signer](ByteView packet) { return signer->datagram_of(packet); };
+    return [&signer, announcement = announcement_of(run.scenario, signer->public_key(), run.id)](
+               ByteView packet) { return signer->datagram_of(announcement, packet); };
   };
   const auto tell = [&](std::uint32_t segment, std::uint32_t packets) {
     console.record({{"segment", segment}, {"packets", packets}});

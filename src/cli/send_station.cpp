@@ -8,7 +8,7 @@
 #include "cli/progress_line.h"
 #include "cli/scenario_options.h"
 #include "core/api/announcing.h"
-#include "core/coding/air.h"
+#include "core/coding/header/sizes.h"
 #include "live/session.h"
 
 namespace layercast::inline cli {
@@ -42,8 +42,8 @@ SendStation::SendStation(const StationOptions& options)
 
 void SendStation::check_mtu(const Scenario& planned) const {
   const std::int64_t payload = largest_payload(planned);
-  const auto room =
-      static_cast<std::int64_t>(socket_.largest_datagram() - kHeaderBytes - kSignatureBytes);
+  const auto room = static_cast<std::int64_t>(socket_.largest_datagram() -
+                                              datagram_bytes(0, 1, planned.coding.signing));
   if (payload <= room) return;
   throw BadInput(
       fmt::format("a payload of {} bytes is {} more than this network's MTU leaves for it: {} {}",

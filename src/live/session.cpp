@@ -65,6 +65,10 @@ class SessionReader {
       session.contents.push_back(static_cast<StreamContent>(content - kContentNames.begin()));
     }
     if (announcement.streams.empty()) refuse("streams");
+    const auto seed = to_number<std::uint64_t>(json.at("seed").get<std::string>());
+    if (!seed) refuse("seed");
+    announcement.seed = *seed;
+    announcement.signs_each_packet = json.at("signs_each_packet").get<bool>();
 
     const std::uint32_t segment_ms = whole(json, "segment_ms", 1, kMaxSegmentMs);
     session.frame = {whole(json, "budget", 1, kMaxBudget), static_cast<double>(segment_ms),
@@ -132,6 +136,8 @@ std::string session_text(const LiveSession& session) {
                               {"public_key", to_hex(session.announcement.public_key)},
                               {"window", session.announcement.window},
                               {"streams", streams},
+                              {"seed", std::to_string(session.announcement.seed)},
+                              {"signs_each_packet", session.announcement.signs_each_packet},
                               {"budget", session.frame.slots},
                               {"segment_ms", std::lround(session.frame.segment_ms)},
                               {"deadline_ms", session.deadline_ms},

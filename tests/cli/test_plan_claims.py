@@ -268,7 +268,10 @@ def test_the_air_rate_is_that_of_the_packets_sent(layercast: Program, tmp_path: 
     lte = THREE_MODES
     options = at_smallest_budget(layercast, lte)
     plan = layercast.json("plan", lte, *options)
-    sent = sum(layer["packets"] * (layer["packet_bytes"] + 64) for layer in plan["layers"])
+    sent = sum(
+        layer["packets"] * (16 + layer["packet_bytes"] - (-20 // layer["source_packets"]))
+        for layer in plan["layers"]
+    )
     assert plan["air_kbps"] == plan["min_budget_kbps"] == pytest.approx(sent * 8 / 1000)
     unused = lte.read_text().replace("mode_loss = {", "mode_loss = { huge = 1,")
     scenario = write_scenario(tmp_path, f'{unused}[[mode]]\nname = "huge"\npacket_bytes = 8000\n')

@@ -9,14 +9,18 @@
 namespace layercast {
 namespace {
 
-const LiveSession kSession{
-    "Hall",
-    "udp://239.1.1.1:5004",
-    {{1, 2, 3}, 4, {{"pit", 3, true}, {"goal", 2, false}}, ~std::uint64_t{0}},
-    {600, 1000, AirWindows{100.0 / 3, 10}},
-    {950, 25},
-    1000,
-    {StreamContent::kFiles, StreamContent::kBytes}};
+const LiveSession kSession{"Hall",
+                           "udp://239.1.1.1:5004",
+                           {{1, 2, 3},
+                            4,
+                            {{"pit", 3, true}, {"goal", 2, false}},
+                            ~std::uint64_t{0},
+                            ~std::uint64_t{1},
+                            false},
+                           {600, 1000, AirWindows{100.0 / 3, 10}},
+                           {950, 25},
+                           1000,
+                           {StreamContent::kFiles, StreamContent::kBytes}};
 
 TEST(SessionFile, GivesTheSameAnnouncementAndAirTimes) {
   const LiveSession read = parse_session("\xef\xbb\xbf" + session_text(kSession), "s");
@@ -30,7 +34,7 @@ TEST(SessionFile, GivesTheSameAnnouncementAndAirTimes) {
 TEST(SessionFile, RefusesAnyValueThatIsOutOfPlace) {
   const nlohmann::json whole = nlohmann::json::parse(session_text(kSession));
   for (const char* key : {"public_key", "window", "streams", "budget", "segment_ms", "deadline_ms",
-                          "spread_ms", "spread_edge", "air", "run"}) {
+                          "spread_ms", "spread_edge", "air", "run", "seed", "signs_each_packet"}) {
     for (const char* value : {"-1", "1.5", "1e30", "null", "[]", "\"0f\""}) {
       nlohmann::json changed = whole;
       changed[key] = nlohmann::json::parse(value);

@@ -20,17 +20,25 @@ inline constexpr std::array<LayerCode, 6> kEveryKindOfCode{{
 }};
 
 struct SignedSegment {
-  explicit SignedSegment(MadeUpSegment made_up) : segment(std::move(made_up)) {
-    segment.plan.run = run_of(signer.public_key());
-    const EncodedSegment encoded = segment.encode();
-    for (std::uint32_t slot = 0; slot < segment.plan.allocation.schedule.size(); ++slot) {
-      datagrams.push_back(signer.datagram_of(encoded.packet(slot)));
-    }
+  explicit SignedSegment(MadeUpSegment made_up, Signing how = Signing::kPacket)
+      : signing(how), segment(std::move(made_up)) {
+    Plan& plan = segment.plan;
+    plan.run = run_of(signer.public_key());
+    plan.contents = contents_of(plan, segment.layers);
+    const EncodedSegment encoded(plan, segment.layers,
+                                 signer.signatures_of_layers(announcement(), plan, segment.layers));
+    for (std::uint32_t slot = 0; slot < plan.allocation.schedule.size(); ++slot)
+      datagrams.push_back(signer.datagram_of(announcement(), without_label(encoded.packet(slot))));
   }
   SignedSegment(const std::vector<LayerWish>& wishes, std::uint32_t packet_bytes)
       : SignedSegment(MadeUpSegment(wishes, packet_bytes)) {}
 
-  Announcement announcement() const { return {signer.public_key(), 3}; }
+  Announcement announcement() const {
+    return {.public_key = signer.public_key(),
+            .window = 3,
+            .seed = segment.plan.seed,
+            .signs_each_packet = signing == Signing::kPacket};
+  }
 
   std::vector<DecodedLayer> decoded_layers() const {
     std::vector<DecodedLayer> layers;
@@ -42,6 +50,7 @@ struct SignedSegment {
   }
 
   PacketSigner signer{{1}};
+  Signing signing;
   MadeUpSegment segment;
   std::vector<Bytes> datagrams;
 };

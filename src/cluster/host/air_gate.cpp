@@ -4,7 +4,7 @@
 
 #include "cluster/feed/timing.h"
 #include "core/base/error.h"
-#include "core/coding/packet.h"
+#include "core/coding/header/label.h"
 
 namespace layercast::inline host {
 
@@ -70,11 +70,12 @@ bool AirGate::hold(Bundle bundle, std::optional<Duration> at_most) {
 // A packet's plan is noted even if it is a second copy, so that two plans cannot go unseen.
 bool AirGate::admit(const std::string& packet, BlockSlot slot, Block& block) {
   if (packet.empty()) return true;
-  const auto header = parse_header(as_bytes(packet));
-  if (!header || header->run != settings_.id || BlockSlot{header->segment, header->slot} != slot) {
+  const auto head = parse_labelled_header(as_bytes(packet));
+  if (!head) return false;
+  const Label& label = head->label;
+  if (label.run != settings_.id || BlockSlot{head->header.segment, label.slot} != slot)
     return false;
-  }
-  if (std::ranges::count(block.plans, header->plan) == 0) block.plans.push_back(header->plan);
+  if (std::ranges::count(block.plans, label.plan) == 0) block.plans.push_back(label.plan);
   return true;
 }
 

@@ -138,7 +138,7 @@ void RingWriter::close(std::uint32_t segment) {
 }
 
 bool RingWriter::write(std::uint32_t segment, std::uint32_t slot, ByteView packet) {
-  ensure(slot < shape_.slots && packet.size() <= kHeaderBytes + shape_.packet_bytes);
+  ensure(slot < shape_.slots && packet.size() <= slot_bytes(shape_.packet_bytes));
   if (!take_frame(segment)) return false;
   const Frame frame(memory_, shape_, segment);
   FrameProgress progress = frame.progress.load(std::memory_order_relaxed);

@@ -63,7 +63,7 @@ class RingWriter {
   // that are due by that, and first when the block's first slot is.
   void advance_clock(std::uint32_t segment, Instant origin);
 
-  // An idle slot's packet is empty, and any other has a header and at most packet_bytes. Returns
+  // An idle slot's packet is empty, and any other has a label and at most slot_bytes(). Returns
   // false, and changes nothing, if the slot is there already or a later segment has its frame. The
   // slot that completes a segment wakes the readers.
   bool write(std::uint32_t segment, std::uint32_t slot, ByteView packet);

@@ -4,7 +4,10 @@ namespace layercast::inline api {
 
 Announcement announcement_of(const Scenario& scenario, const PublicKey& key, RunId run) {
   constexpr std::chrono::seconds kLatenessHeld{2};
-  Announcement announcement{.public_key = key, .run = run};
+  // Whoever passes a cluster's packets on has no layers to sign.
+  const bool signs_each_packet = run != 0 || scenario.coding.signing == Signing::kPacket;
+  Announcement announcement{
+      .public_key = key, .run = run, .seed = scenario.seed, .signs_each_packet = signs_each_packet};
   // So many segments begin before the first is past holding.
   announcement.window =
       divide_up((scenario.deadline_of(0) + kLatenessHeld).count(), scenario.start_of(1).count());
@@ -15,10 +18,6 @@ Announcement announcement_of(const Scenario& scenario, const PublicKey& key, Run
         {video.streams[stream].name, ladder.layers(), ladder.renditions});
   }
   return announcement;
-}
-
-RunId run_of(const Announcement& announcement) {
-  return announcement.run != 0 ? announcement.run : run_of(announcement.public_key);
 }
 
 }  // namespace layercast::inline api

@@ -8,7 +8,4 @@ namespace layercast::inline api {
 // Of the packets of a PacketEncoder, or else of those of a cluster's `run`.
 Announcement announcement_of(const Scenario& scenario, const PublicKey& key, RunId run = 0);
 
-// What its packets name as their run.
-RunId run_of(const Announcement& announcement);
-
 }  // namespace layercast::inline api

@@ -1,13 +1,12 @@
 #include "layercast/decoder.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <stdexcept>
 
-#include "core/api/announcing.h"
 #include "core/api/segment_assembler.h"
 #include "core/api/signature.h"
-#include "core/coding/air.h"
 
 namespace layercast::inline api {
 
@@ -28,31 +27,23 @@ class PacketDecoder::State {
 
   std::vector<DecodedLayer> receive(ByteView datagram) {
     last_heard_.reset();
-    const ByteView packet = packet_in(datagram);
-    const std::optional<PacketHeader> header = parse_header(packet);
-    if (!header || header->version != kHeaderVersion || header->run != run_of(announcement_) ||
-        packet.size() != kHeaderBytes + header->packet_bytes ||
-        (ladder_ && header->layering.layers != layers_)) {
-      return drop(counts_.rejected);
-    }
-    if (has_left_window(header->segment)) return drop(counts_.late);
-    const Ladder ladder = ladder_.value_or(Ladder{0, header->layering.layers});
-    if (const auto known = segments_.find(header->segment); known != segments_.end()) {
-      if (!known->second.matches(*header)) return drop(counts_.rejected);
-      if (!known->second.needs(*header)) return pass_over(*header);
-    } else if (!ladder.has(header->layer - 1) &&
-               !SegmentAssembler(*header, ladder).needs(*header)) {
-      return pass_over(*header);
+    const std::optional<ParsedDatagram> packet = parse_datagram(announcement_, datagram);
+    if (!packet) return drop(counts_.rejected);
+    const PacketHeader& header = packet->header;
+    if (ladder_ && header.layering.layers != layers_) return drop(counts_.rejected);
+    if (has_left_window(header.segment)) return drop(counts_.late);
+    const Ladder ladder = ladder_.value_or(Ladder{0, header.layering.layers});
+    if (const auto known = segments_.find(header.segment); known != segments_.end()) {
+      if (!known->second.matches(*packet)) return drop(counts_.rejected);
+      if (!known->second.needs(header)) return pass_over(header);
+    } else if (!ladder.has(header.layer - 1) &&
+               !SegmentAssembler(announcement_, header, ladder).needs(header)) {
+      return pass_over(header);
     }
     // The dearest check comes last. Nothing above it may change more than a count.
-    if (!is_signed_by(announcement_.public_key, datagram)) return drop(counts_.rejected);
-
-    ++counts_.used;
-    last_heard_ = {header->segment, header->slot, true};
-    SegmentAssembler& segment =
-        segments_.try_emplace(header->segment, *header, ladder).first->second;
-    while (has_left_window(segments_.begin()->first)) segments_.erase(segments_.begin());
-    return segment.add(*header, packet.subspan(kHeaderBytes), decoder_);
+    if (announcement_.signs_each_packet && !is_signed(announcement_, datagram))
+      return drop(counts_.rejected);
+    return use(*packet, ladder);
   }
 
   const PacketCounts& counts() const { return counts_; }
@@ -65,12 +56,43 @@ class PacketDecoder::State {
   }
 
   std::vector<DecodedLayer> pass_over(const PacketHeader& header) {
-    last_heard_ = {header.segment, header.slot, false};
+    last_heard_ = {header.segment, header.phase, false};
     return drop(counts_.unneeded);
   }
 
+  std::vector<DecodedLayer> use(const ParsedDatagram& packet, const Ladder& ladder) {
+    const PacketHeader& header = packet.header;
+    const auto [entry, is_new] =
+        segments_.try_emplace(header.segment, announcement_, header, ladder);
+    SegmentAssembler& segment = entry->second;
+    std::vector<DecodedLayer> layers = segment.add(packet, decoder_);
+    ++counts_.used;
+    last_heard_ = {header.segment, header.phase, segment.is_vouched_for()};
+    if (segment.is_vouched_for()) {
+      move_window_to(header.segment);
+    } else if (is_new && header.segment > newest_) {
+      hold_ahead(header.segment);
+    }
+    return layers;
+  }
+
+  // Only a signature moves it, so no stray datagram can leave all true ones late.
+  void move_window_to(std::uint32_t segment) {
+    if (segment <= newest_) return;
+    newest_ = segment;
+    while (has_left_window(segments_.begin()->first)) segments_.erase(segments_.begin());
+    std::erase_if(ahead_, [segment](std::uint32_t held) { return held <= segment; });
+  }
+
+  void hold_ahead(std::uint32_t segment) {
+    ahead_.push_back(segment);
+    if (ahead_.size() <= announcement_.window) return;
+    segments_.erase(ahead_.front());
+    ahead_.pop_front();
+  }
+
   bool has_left_window(std::uint64_t segment) const {
-    return !segments_.empty() && segment + announcement_.window <= segments_.rbegin()->first;
+    return newest_ && segment + announcement_.window <= *newest_;
   }
 
   Announcement announcement_;
@@ -78,6 +100,9 @@ class PacketDecoder::State {
   std::optional<Ladder> ladder_;
   std::uint32_t layers_ = 0;
   std::map<std::uint32_t, SegmentAssembler> segments_;
+  std::optional<std::uint32_t> newest_;  // Of those that a signature vouches for.
+  // Where only layers are signed: the segments after it, in the order in which they came.
+  std::deque<std::uint32_t> ahead_;
   Decoder decoder_{chosen_kernel()};
   PacketCounts counts_;
   std::optional<HeardPacket> last_heard_;

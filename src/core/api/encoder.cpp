@@ -10,6 +10,7 @@
 #include "core/api/plan_state.h"
 #include "core/api/signature.h"
 #include "core/coding/encoder.h"
+#include "core/scenario/layer_limit.h"
 #include "core/scenario/limits.h"
 
 namespace layercast::inline api {
@@ -23,49 +24,65 @@ void check_layers(const Planner& planner, std::uint32_t segment, std::span<const
   }
 }
 
+// In whatever mode the planner may send it, a header must be able to tell its source packets.
+std::size_t most_bytes_of(const Scenario& scenario, std::size_t index) {
+  constexpr std::size_t kMostInHeader = (1U << kSourcePacketsBits) - 1;
+  std::size_t most = std::size_t{kMaxLayerPackets} * scenario.packet_bytes;
+  const std::vector<std::uint8_t>& fixed = scenario.coding.modes;
+  for (std::size_t mode = 0; mode < scenario.modes.size(); ++mode) {
+    if (fixed.empty() ? is_mode_open(scenario, mode, index) : fixed[index] == mode)
+      most = std::min(most, kMostInHeader * scenario.packet_bytes_in(mode));
+  }
+  return most;
+}
+
 LayerSet layers_over_limit(const Scenario& scenario, std::span<const Bytes> layers) {
   LayerSet over;
   for (std::size_t index = 0; index < layers.size(); ++index)
-    over[index] = divide_up(layers[index].size(), scenario.packet_bytes) > kMaxLayerPackets;
+    over[index] = layers[index].size() > most_bytes_of(scenario, index);
   return over;
 }
 
 // A plan cannot describe a larger layer, and an empty one in its place would reach the receivers.
 std::vector<Bytes> cut_to_limit(const Scenario& scenario, std::span<const Bytes> layers) {
-  const std::size_t most = std::size_t{kMaxLayerPackets} * scenario.packet_bytes;
   std::vector<Bytes> cut;
-  for (const Bytes& layer : layers)
-    cut.emplace_back(layer.data(), layer.data() + std::min(layer.size(), most));
+  for (const Bytes& layer : layers) {
+    const std::size_t size = std::min(layer.size(), most_bytes_of(scenario, cut.size()));
+    cut.emplace_back(layer.data(), layer.data() + size);
+  }
   return cut;
 }
 
 // For a phone that loses nothing. Without the source packets, that takes more than a count.
-bool is_decodable(const Plan& plan, const EncodedSegment& encoded, std::uint32_t index) {
+bool is_decodable(const Announcement& announcement, const Plan& plan, const EncodedSegment& encoded,
+                  std::uint32_t index) {
   const LayerAllocation& layer = plan.allocation.layers[index];
   if (layer.source_packets == 0 || layer.as_random().copies > 0)
     return layer.packets >= layer.source_packets;
   std::optional<LayerAssembler> assembler;
   Decoder decoder(chosen_kernel());
   for (std::uint32_t slot = 0; slot < plan.allocation.schedule.size(); ++slot) {
-    const ByteView packet = encoded.packet(slot);
-    const std::optional<PacketHeader> header = parse_header(packet);
-    if (!header || header->layer != index + 1) continue;
-    if (!assembler) assembler.emplace(*header);
-    if (!assembler->has(*header) && assembler->add(*header, packet.subspan(kHeaderBytes), decoder))
+    if (plan.allocation.schedule[slot] != index + 1) continue;
+    const ByteView on_air = without_label(encoded.packet(slot));
+    const ParsedDatagram packet{parse_header(on_air).value(), plan.packet_bytes_of(layer),
+                                on_air.subspan(kPacketHeaderBytes)};
+    if (!assembler) assembler.emplace(packet);
+    if (!assembler->has(packet.header) && assembler->add(announcement, packet, decoder))
       return true;
   }
   return false;
 }
 
 // Those that such a phone can use.
-std::vector<bool> layers_to_send(const Video& video, const Plan& plan,
-                                 const EncodedSegment& encoded, const LayerSet& cut) {
+std::vector<bool> layers_to_send(const Video& video, const Announcement& announcement,
+                                 const Plan& plan, const EncodedSegment& encoded,
+                                 const LayerSet& cut) {
   std::vector<bool> sent(video.layers());
   for (const Ladder& ladder : video.ladders()) {
     for (std::uint32_t index = ladder.first; index < ladder.end; ++index) {
       const bool is_of_use = ladder.renditions ? plan.contents[index].bytes > 0
                                                : index == ladder.first || sent[index - 1];
-      sent[index] = is_of_use && !cut[index] && is_decodable(plan, encoded, index);
+      sent[index] = is_of_use && !cut[index] && is_decodable(announcement, plan, encoded, index);
     }
   }
   return sent;
@@ -98,7 +115,8 @@ PacketEncoder::PacketEncoder(BroadcastPlan plan, const SecretKey& key, Oversize 
 }
 
 std::size_t PacketEncoder::largest_datagram() const {
-  return kHeaderBytes + plan_.state_->planner.scenario().packet_bytes + kSignatureBytes;
+  return datagram_bytes(plan_.state_->planner.scenario().packet_bytes, 1,
+                        signing_of(announcement_));
 }
 
 std::vector<TimedPacket> PacketEncoder::encode(std::uint32_t segment,
@@ -114,7 +132,7 @@ SentSegment PacketEncoder::encode_segment(std::uint32_t segment,
 }
 
 Bytes PacketEncoder::sign(ByteView unsigned_bytes) const {
-  return signer_->datagram_of(unsigned_bytes);
+  return signer_->datagram_of(announcement_, unsigned_bytes);
 }
 
 SentSegment PacketEncoder::encode_unsigned(std::uint32_t segment,
@@ -136,14 +154,16 @@ SentSegment PacketEncoder::encode_unsigned(std::uint32_t segment,
     return {.is_sent = std::vector<bool>(layers.size())};
   const RunId run = run_of(announcement_.public_key);
   const Plan plan = plan_of(planner, run, segment, layers, oversize_);
-  const EncodedSegment encoded(plan, layers);
-  std::vector<bool> sent = layers_to_send(planner.scenario().video, plan, encoded, over_limit);
+  const EncodedSegment encoded(plan, layers,
+                               signer_->signatures_of_layers(announcement_, plan, layers));
+  std::vector<bool> sent =
+      layers_to_send(planner.scenario().video, announcement_, plan, encoded, over_limit);
 
   std::vector<TimedPacket> packets;
   for (std::uint32_t slot = 0; slot < timeline.slots(); ++slot) {
     const std::uint32_t layer = plan.allocation.schedule[slot];
     if (layer == 0 || !sent[layer - 1]) continue;
-    const ByteView packet = encoded.packet(slot);
+    const ByteView packet = without_label(encoded.packet(slot));
     packets.push_back({.air_time = timeline.start_of_slot(timeline.run_slot({segment, slot})),
                        .layer = layer,
                        .mode = plan.allocation.layers[layer - 1].mode,

@@ -4,8 +4,11 @@
 
 namespace layercast::inline api {
 
-SegmentAssembler::SegmentAssembler(const PacketHeader& header, const Ladder& ladder)
-    : plan_(header.plan),
+SegmentAssembler::SegmentAssembler(const Announcement& announcement, const PacketHeader& header,
+                                   const Ladder& ladder)
+    : announcement_(announcement),
+      is_vouched_for_(announcement.signs_each_packet),
+      plan_tag_(header.plan_tag),
       layering_(header.layering),
       ladder_(ladder),
       layers_(layering_.layers),
@@ -16,15 +19,16 @@ SegmentAssembler::SegmentAssembler(const PacketHeader& header, const Ladder& lad
   }
 }
 
-bool SegmentAssembler::matches(const PacketHeader& header) const {
-  if (header.plan != plan_ || header.layering != layering_) return false;
+bool SegmentAssembler::matches(const ParsedDatagram& packet) const {
+  const PacketHeader& header = packet.header;
+  if (header.plan_tag != plan_tag_ || header.layering != layering_) return false;
   const std::optional<LayerAssembler>& packets = layers_[header.layer - 1].packets;
-  return !packets || packets->matches(header);
+  return !packets || packets->matches(packet);
 }
 
 bool SegmentAssembler::needs(const PacketHeader& header) const {
-  // Any packet gives an empty base.
-  if (next_ < ladder_.end && layers_[next_].bytes) return true;
+  // Any signed packet gives an empty base.
+  if (is_vouched_for_ && next_ < ladder_.end && layers_[next_].bytes) return true;
   const Layer& layer = layers_[header.layer - 1];
   return lacks(header.layer) && !(layer.packets && layer.packets->has(header));
 }
@@ -34,17 +38,20 @@ bool SegmentAssembler::lacks(std::uint32_t layer) const {
          !layering_.is_empty(layer);
 }
 
-std::vector<DecodedLayer> SegmentAssembler::add(const PacketHeader& header, ByteView payload,
-                                                Decoder& decoder) {
+std::vector<DecodedLayer> SegmentAssembler::add(const ParsedDatagram& packet, Decoder& decoder) {
+  const PacketHeader& header = packet.header;
   if (Layer& layer = layers_[header.layer - 1]; lacks(header.layer)) {
-    if (!layer.packets) layer.packets.emplace(header);
-    layer.bytes = layer.packets->add(header, payload, decoder);
-    if (layer.bytes) layer.packets.reset();
+    if (!layer.packets) layer.packets.emplace(packet);
+    layer.bytes = layer.packets->add(announcement_, packet, decoder);
+    if (layer.bytes) {
+      layer.packets.reset();
+      is_vouched_for_ = true;
+    }
     while (layer.bytes && ladder_.renditions && next_ + 1 < header.layer) layers_[next_++] = {};
   }
 
   std::vector<DecodedLayer> decoded;
-  for (; next_ < ladder_.end && layers_[next_].bytes; ++next_) {
+  for (; is_vouched_for_ && next_ < ladder_.end && layers_[next_].bytes; ++next_) {
     decoded.push_back({.segment = header.segment,
                        .layer = next_ - ladder_.first + 1,
                        .layers = ladder_.layers(),

@@ -15,15 +15,19 @@ namespace layercast::inline api {
 class SegmentAssembler {
  public:
   // Takes the segment to have this packet's plan, without adding the packet. The ladder must lie
-  // within the header's layers.
-  SegmentAssembler(const PacketHeader& header, const Ladder& ladder);
+  // within the header's layers. Keeps a reference to the announcement.
+  SegmentAssembler(const Announcement& announcement, const PacketHeader& header,
+                   const Ladder& ladder);
 
-  bool matches(const PacketHeader& header) const;
+  bool matches(const ParsedDatagram& packet) const;
   // For a packet that matches.
   bool needs(const PacketHeader& header) const;
 
-  // The packet must match and be needed.
-  std::vector<DecodedLayer> add(const PacketHeader& header, ByteView payload, Decoder& decoder);
+  // The packet must match and be needed. If packets are signed, it must be.
+  std::vector<DecodedLayer> add(const ParsedDatagram& packet, Decoder& decoder);
+
+  // Whether a signature covers the segment's number and shape.
+  bool is_vouched_for() const { return is_vouched_for_; }
 
  private:
   struct Layer {
@@ -34,7 +38,9 @@ class SegmentAssembler {
   // By its number in the plan.
   bool lacks(std::uint32_t layer) const;
 
-  PlanDigest plan_;
+  const Announcement& announcement_;
+  bool is_vouched_for_;
+  std::uint16_t plan_tag_;
   Layering layering_;
   Ladder ladder_;
   std::vector<Layer> layers_;  // Of all streams.

@@ -17,9 +17,13 @@ std::vector<LayerContent> contents_of(const Plan& plan, std::span<const Bytes> l
 class EncodedSegment {
  public:
   // The layers must be those of the plan: contents_of(plan, layers) == plan.contents.
-  EncodedSegment(const Plan& plan, std::span<const Bytes> layers);
+  // With an appendix for each layer, such as its signature, each packet ends in a share of that. It
+  // is coded as the trailer is, and leaves the bytes before it as they were. Phones cannot play
+  // such a segment's air().
+  EncodedSegment(const Plan& plan, std::span<const Bytes> layers,
+                 std::span<const Bytes> appendices = {});
 
-  // The header, and the payload of its layer's mode. Empty for an idle slot.
+  // The label, the header and the payload. Empty for an idle slot.
   ByteView packet(std::uint32_t slot) const;
 
   // Valid while this object lives.
@@ -30,7 +34,7 @@ class EncodedSegment {
   std::uint32_t segment_;
   std::uint32_t packet_bytes_;
   std::vector<SlotState> slots_;
-  std::vector<std::uint16_t> payload_bytes_;  // By slot.
+  std::vector<std::uint32_t> payload_bytes_;  // By slot.
   AlignedBytes packets_;
 };
 

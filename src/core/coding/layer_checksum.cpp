@@ -40,46 +40,76 @@ Bytes ScatteredBytes::joined() const {
 }
 
 LayerChecksum::LayerChecksum(const LayerIdentity& identity) : identity_(identity) {
-  const auto& [version, seed, run, segment, layer, bytes, packet_bytes] = identity;
-  key_.packets.resize(divide_up(bytes, packet_bytes));
+  const auto& [version, seed, run, segment, layer, sources, packet_bytes, stored] = identity;
+  key_.packets.resize(sources);
   draw(Purpose::kPacketKeys, {segment, layer, seed}, key_.packets);
   draw(Purpose::kPoints, {segment, layer, seed}, key_.points);
   const auto [run_low, run_high] = std::bit_cast<std::array<std::uint32_t, 2>>(run);
-  draw(Purpose::kMask, {segment, layer, run_low, run_high, bytes, packet_bytes}, {&mask_, 1});
+  draw(Purpose::kMask, {segment, layer, run_low, run_high, sources, packet_bytes}, {&mask_, 1});
 }
-
-bool LayerChecksum::takes_strips() const { return identity_.header_version > kLastVersionWithXxh3; }
 
 Checksum LayerChecksum::of(ByteView layer) const {
-  ensure(layer.size() == identity_.bytes);
-  if (!takes_strips())
-    return xxh3_checksum(layer, identity_.packet_bytes, identity_.header_version);
+  const std::uint32_t each = identity_.packet_bytes;
+  if (!takes_strips()) return xxh3_checksum(layer, each, identity_.header_version);
   PacketBuffer sources;
-  Strips strips(chosen_kernel());
-  return of(sources.cut(layer, identity_.packet_bytes), chosen_kernel(), strips);
+  sources.cut(layer, each, identity_.payload_bytes());
+  write_shares(trailer_of({static_cast<std::uint32_t>(layer.size())}), sources.packets(), each);
+  const Kernel& kernel = chosen_kernel();
+  Strips strips(kernel);
+  return finish(kernel, take_in(sources.packets(), kernel, strips).hash);
 }
 
-Checksum LayerChecksum::of(std::span<const PacketIn> sources, const Kernel& kernel,
-                           Strips& strips) const {
-  if (!takes_strips()) {
-    const std::uint32_t version = identity_.header_version;
-    const std::uint32_t each = identity_.packet_bytes;
-    const ScatteredBytes checked{sources, each, xxh3_checked_bytes(identity_.bytes, each, version)};
-    return xxh3_checksum(checked.joined(), each, version);
-  }
+std::optional<std::uint32_t> LayerChecksum::verify(std::span<const PacketIn> sources,
+                                                   const Kernel& kernel, Strips& strips) const {
+  if (takes_strips()) return verify(kernel, take_in(sources, kernel, strips));
+  const std::uint32_t version = identity_.header_version;
+  const std::uint32_t each = identity_.packet_bytes;
+  const auto [bytes, stated] = identity_.stored_content;
+  const ScatteredBytes checked{sources, each, xxh3_checked_bytes(bytes, each, version)};
+  if (xxh3_checksum(checked.joined(), each, version) != stated) return std::nullopt;
+  return bytes;
+}
+
+LayerChecksum::Progress LayerChecksum::take_in(std::span<const PacketIn> sources,
+                                               const Kernel& kernel, Strips& strips) const {
   constexpr StripShape kShape;
   std::vector<Place> places(sources.size());
   for (std::size_t i = 0; i < places.size(); ++i) places[i] = kShape.of_packet(i);
-  HashState state{};
-  strips.for_each(kShape, sources, identity_.packet_bytes, 0,
-                  [&](const Strip& strip) { add(strip, places, kernel, state); });
-  return finish(kernel, state);
+  Progress progress;
+  strips.for_each(kShape, sources, identity_.payload_bytes(), 0,
+                  [&](const Strip& strip) { add(strip, places, kernel, progress); });
+  return progress;
 }
 
 void LayerChecksum::add(const Strip& strip, std::span<const Place> sources, const Kernel& kernel,
-                        HashState& state) const {
+                        Progress& progress) const {
   ensure(sources.size() == key_.packets.size());
-  kernel.hash->absorb(strip.base, sources, strip.lines, key_, state);
+  const std::size_t begin = strip.at;
+  const std::size_t end = begin + strip.lines * kCacheLine;
+  const auto for_each_trailer_byte = [&, base = strip.base](const auto& use) {
+    if (end <= identity_.packet_bytes) return;
+    for_each_spread_byte(kTrailerBytes, sources.size(), identity_.packet_bytes,
+                         [&](std::size_t i, std::size_t packet, std::size_t at) {
+                           if (at >= begin && at < end)
+                             use(i, (base + sources[packet])[at - begin]);
+                         });
+  };
+  for_each_trailer_byte([&](std::size_t i, std::uint8_t& byte) {
+    progress.trailer[i] = byte;
+    if (i < sizeof(Checksum)) byte = 0;
+  });
+  kernel.hash->absorb(strip.base, sources, strip.lines, key_, progress.hash);
+  // The next phone of a batch reads the same strips of the packets that it heard.
+  for_each_trailer_byte([&](std::size_t i, std::uint8_t& byte) { byte = progress.trailer[i]; });
+}
+
+std::optional<std::uint32_t> LayerChecksum::verify(const Kernel& kernel,
+                                                   const Progress& progress) const {
+  const auto [bytes, stated] = content_in(progress.trailer);
+  // Anybody can give a false length a true checksum.
+  const bool fits = divide_up(bytes, identity_.packet_bytes) == identity_.source_packets;
+  if (!fits || finish(kernel, progress.hash) != stated) return std::nullopt;
+  return bytes;
 }
 
 Checksum LayerChecksum::finish(const Kernel& kernel, const HashState& state) const {

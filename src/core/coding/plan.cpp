@@ -95,6 +95,11 @@ bool may_have(std::uint32_t version, const LayerCode& code) {
   return std::holds_alternative<RandomCode>(code) || version >= 4;
 }
 
+bool header_can_name(std::uint32_t version, const LayerAllocation& layer) {
+  return !has_trailer(header_version_for(version)) || layer.packets == 0 ||
+         (layer.source_packets < 1U << kSourcePacketsBits && layer.packets <= 1U << kRowIndexBits);
+}
+
 bool has_valid_payloads(const Plan& plan) {
   const auto fits = [&](std::uint32_t bytes) { return bytes > 0 && bytes <= plan.packet_bytes; };
   return plan.packet_bytes > 0 && plan.packet_bytes <= kMaxPayload &&
@@ -135,6 +140,7 @@ bool is_consistent(const Plan& plan) {
     if (needed > kMaxSourcePackets || layers[i].source_packets != needed) return false;
     if (layers[i].packets != slots[i + 1] || !layers[i].is_valid()) return false;
     if (!may_have(plan.coding_version, layers[i].code)) return false;
+    if (!header_can_name(plan.coding_version, layers[i])) return false;
   }
   return true;
 }

@@ -15,6 +15,9 @@ namespace layercast::inline coding {
 
 inline constexpr std::uint32_t kMaxLayers = 16;
 inline constexpr std::uint32_t kMaxSourcePackets = 1 << 20;  // In one layer.
+// What today's header has for K and for a row's number. They limit a layer that has any packets.
+inline constexpr int kSourcePacketsBits = 14;
+inline constexpr int kRowIndexBits = 18;
 inline constexpr std::uint32_t kMaxPlanModes = 16;
 
 using RunId = std::uint64_t;
@@ -40,14 +43,14 @@ struct Plan {
   RunId run = 0;
   std::uint32_t segment = 0;
   std::uint32_t coding_version = kCodingVersion;
-  std::uint32_t packet_bytes = 0;  // The largest payload that a slot can carry.
+  std::uint32_t packet_bytes = 0;  // The most video that a slot can carry.
   // Coefficients are a pure function of this seed, the segment, the layer and the packet's number.
   std::uint64_t seed = 0;
   Allocation allocation;
   std::vector<LayerContent> contents;
   // For each group, the share of its judged phones that should reach the target. Never on air.
   std::vector<double> predicted;
-  // The payload of each transmission mode. Empty if there is only mode 0, of `packet_bytes`.
+  // The same for each transmission mode. Empty if there is only mode 0, of `packet_bytes`.
   std::vector<std::uint32_t> mode_bytes;
 
   std::uint32_t packet_bytes_of(const LayerAllocation& layer) const {

@@ -1,12 +1,12 @@
 // Plans and headers have a version each. A new code needs no new header, nor a new header a new
 // code.
 //
-//   plan   codes that it may have             header   its checksum
-//   1      random                             2        XXH3 of the bytes
-//   2      those, and groups; modes           2        the same
-//   3      those, and XOR rows in rounds      3        XXH3 in strips
-//   4      those, and shuffled                4        the same
-//   5      random and shuffled                5        layer_checksum.h
+//   plan   codes that it may have             header   its bytes   the layer's checksum
+//   1      random                             2        64          XXH3 of the bytes
+//   2      those, and groups; modes           2        64          the same
+//   3      those, and XOR rows in rounds      3        64          XXH3 in strips
+//   4      those, and shuffled                4        64          the same
+//   5      random and shuffled                5        16          layer_checksum.h, in a trailer
 #pragma once
 
 #include <algorithm>
@@ -21,5 +21,7 @@ inline constexpr std::uint8_t kHeaderVersion = 5;
 constexpr std::uint8_t header_version_for(std::uint32_t coding_version) {
   return coding_version == kCodingVersion ? kHeaderVersion : std::max(coding_version, 2U);
 }
+
+constexpr bool has_trailer(std::uint32_t header_version) { return header_version >= 5; }
 
 }  // namespace layercast::inline coding

@@ -34,9 +34,10 @@ class PacketBuffer {
     return packets();
   }
 
-  // Takes as many as these bytes fill, with zeros to the end of each packet's last line.
-  std::span<const PacketOut> cut(ByteView bytes, std::size_t packet_bytes) {
-    const std::size_t lines = lines_of(packet_bytes);
+  // Takes as many as these bytes fill, `packet_bytes` in each. Zeros follow, to the end of the line
+  // in which `room` ends.
+  std::span<const PacketOut> cut(ByteView bytes, std::size_t packet_bytes, std::size_t room) {
+    const std::size_t lines = lines_of(room);
     for (const PacketOut packet : take(divide_up(bytes.size(), packet_bytes), lines)) {
       const std::size_t count = std::min(packet_bytes, bytes.size());
       std::fill(std::copy_n(bytes.data(), count, packet), packet + lines * kCacheLine, 0);

@@ -84,7 +84,7 @@ class Phones {
   // What each phone of a batch has to itself.
   struct Handset {
     Radio radio;
-    HashState hash{};  // Of the layer that it is trying for.
+    LayerChecksum::Progress check;  // Of the layer that it is trying for.
     Outcome outcome;
     Cause gravest = Cause::kNone;  // Of its failures with higher renditions.
   };

@@ -50,7 +50,7 @@ void SegmentIndex::read(const SegmentAir& air) {
   }
   for (std::uint32_t i = 0; i < descriptions_.size(); ++i) {
     const Description& description = descriptions_[i];
-    if (description.shares_plan_with(chosen) && layer(description.layer).sources.empty()) {
+    if (description.shares_plan_with(chosen) && layer(description.identity.layer).sources.empty()) {
       index_layer(i, air);
     } else {
       dropped_.other_plan += votes_[i];
@@ -70,20 +70,19 @@ void SegmentIndex::read_header(const SegmentAir& air, std::uint32_t slot) {
 
   const std::size_t stride = slot_stride(air.packet_bytes);
   __builtin_prefetch(&air.packets[std::min(slot + kSlotsAhead, no_slot_ - 1) * stride]);
-  const std::optional<PacketHeader> header =
-      parse_header(air.packets.subspan(slot * stride, kHeaderBytes + air.packet_bytes));
-  if (!header) {
+  const std::optional<LabelledHeader> head =
+      parse_labelled_header(air.packets.subspan(slot * stride, slot_bytes(air.packet_bytes)));
+  if (!head) {
     ++dropped_.malformed;
-  } else if (header->run != air.run) {
+  } else if (head->label.run != air.run) {
     ++dropped_.other_run;
-  } else if (header->segment != air.segment) {
+  } else if (const PacketHeader& header = head->header; header.segment != air.segment) {
     ++dropped_.other_segment;
   } else {
-    const std::uint32_t description =
-        find_or_add({header->plan, header->layering, header->layer, header->mode,
-                     header->packet_bytes, header->content, header->repair, header->version});
+    const std::uint32_t description = find_or_add(
+        {header.plan_tag, header.layering, head->label.mode, head->identity(), header.rows});
     ++votes_[description];
-    entries_.push_back({description, header->role, slot});
+    entries_.push_back({description, header.role, slot});
   }
 }
 
@@ -108,14 +107,15 @@ const SegmentIndex::Description& SegmentIndex::most_named_plan() const {
 
 void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air) {
   const Description& shared = descriptions_[description];
-  LayerIndex& index = layer(shared.layer);
-  index.content = shared.content;
-  index.packet_bytes = shared.packet_bytes;
-  index.checksum = LayerChecksum({shared.version, shared.repair.seed, air.run, air.segment,
-                                  shared.layer, shared.content.bytes, shared.packet_bytes});
+  const LayerIdentity& identity = shared.identity;
+  const RepairParameters repair{identity.seed, shared.rows};
+  LayerIndex& index = layer(identity.layer);
+  index.packet_bytes = identity.packet_bytes;
+  index.payload_bytes = identity.payload_bytes();
+  index.checksum = LayerChecksum(identity);
   index.slots.assign(indexed_.size(), 0);
-  index.sources.assign(divide_up(shared.content.bytes, shared.packet_bytes), no_slot_);
-  index.rows.reset(shared.repair, index.sources.size());
+  index.sources.assign(identity.source_packets, no_slot_);
+  index.rows.reset(repair, index.sources.size());
   index.has_copies = false;
   while (slots_by_mode_.size() <= shared.mode) slots_by_mode_.emplace_back(indexed_.size());
 
@@ -125,7 +125,7 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
     insert(indexed_, entry.slot);
     insert(index.slots, entry.slot);
     insert(slots_by_mode_[shared.mode], entry.slot);
-    if (const auto source = source_in(entry.role, shared.repair, index.sources.size())) {
+    if (const auto source = source_in(entry.role, repair, index.sources.size())) {
       next_copy_[entry.slot] = std::exchange(index.sources[*source], entry.slot);
       index.has_copies |= next_copy_[entry.slot] != no_slot_;
     } else {
@@ -133,7 +133,7 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
     }
   }
   index_repairs(index);
-  if (shared.repair.weight() > 0) find_payloads(index, air);
+  if (repair.weight() > 0) find_payloads(index, air);
 }
 
 void SegmentIndex::index_repairs(LayerIndex& index) {

@@ -161,6 +161,7 @@ Json document_of(const Coding& coding, const std::vector<Mode>& modes) {
   if (!coding.density.empty()) table["density"] = coding.density;
   if (!coding.packets.empty()) table["packets"] = coding.packets;
   if (coding.bearers == Bearers::kFixed) table["bearers"] = "fixed";
+  if (coding.signing == Signing::kLayer) table["sign"] = "layer";
   for (const std::uint8_t mode : coding.modes) table["mode"].push_back(modes[mode].name);
   return table;
 }

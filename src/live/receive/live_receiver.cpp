@@ -43,8 +43,9 @@ void LiveReceiver::read() {
     const std::optional<ByteView> datagram = port_.read();
     if (!datagram) break;
     const Instant now = BootClock::now();
+    const std::uint64_t verified = playout_.verified();
     playout_.hear(*datagram, now);
-    if (playout_.counts().used == counts_at_last_used_.used) continue;
+    if (playout_.verified() == verified) continue;
     counts_at_last_used_ = playout_.counts();
     last_used_ = now;
   }
@@ -58,8 +59,10 @@ void LiveReceiver::hand_on(PlayoutNews news) const {
 
 void LiveReceiver::complain_of_silence() const {
   if (silence() < longest_silence_) return;
+  // No header names its session, so another's packets may count as any of these.
+  const auto others = [](const PacketCounts& its) { return its.rejected + its.late + its.used; };
   const char* cause =
-      playout_.counts().rejected > counts_at_last_used_.rejected
+      others(playout_.counts()) > others(counts_at_last_used_)
           ? "Other packets do, so the sender may have begun a new session: get its file again"
           : "If the sender is on air, name the interface with --interface, and check its ttl. A "
             "network without multicast needs a unicast address in its --to";

@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/coding/header/packet_header.h"
+
 namespace layercast::inline live {
 
 Playout::Playout(const LiveSession& session, std::size_t stream, Instant now)
     : decoder_(session.announcement, stream),
+      signs_each_packet_(session.announcement.signs_each_packet),
       timeline_(session.timeline()),
       window_(session.announcement.window),
       has_renditions_(session.announcement.streams[stream].renditions),
@@ -15,15 +18,20 @@ Playout::Playout(const LiveSession& session, std::size_t stream, Instant now)
 void Playout::hear(ByteView datagram, Instant now) {
   std::vector<DecodedLayer> layers = decoder_.receive(datagram);
   const std::optional<HeardPacket>& packet = decoder_.last_heard();
-  if (!packet || packet->slot >= timeline_.slots() || packet->segment <= last_closed_) return;
-  if (!packet->is_verified && !held_.contains(packet->segment)) return;
+  if (!packet) return;
+  if (packet->is_verified) {
+    ++verified_;
+    newest_verified_ = std::max(newest_verified_, std::optional(packet->segment));
+  }
+  const std::uint32_t slot = first_slot_in(packet->phase, timeline_.slots());
+  if (slot >= timeline_.slots() || packet->segment <= last_closed_) return;
+  if (!is_trusted(*packet) && !held_.contains(packet->segment)) return;
 
   Held& held =
       held_.try_emplace(packet->segment, Held{now, {.segment = packet->segment}}).first->second;
   held.report.packets = std::min(held.report.packets + 1, timeline_.slots());
-  if (packet->is_verified)
-    held.start =
-        std::min(held.start, now - timeline_.start_of_slot(timeline_.run_slot({0, packet->slot})));
+  if (is_trusted(*packet))
+    held.start = std::min(held.start, now - timeline_.start_of_slot(timeline_.run_slot({0, slot})));
   if (layers.empty() || held.is_played || now > held.start + timeline_.deadline(0) + kGrace) return;
   held.report.rendition = layers.back().layer;
   held.report.decoded = now - held.start;
@@ -32,6 +40,12 @@ void Playout::hear(ByteView datagram, Instant now) {
     if (has_renditions_) held.layers.clear();
     held.layers.push_back(std::move(layer.bytes));
   }
+}
+
+// Where only layers are signed, nobody else sends. Yet one stray datagram must not end all play.
+bool Playout::is_trusted(const HeardPacket& packet) const {
+  return packet.is_verified || (!signs_each_packet_ && newest_verified_ &&
+                                packet.segment <= std::uint64_t{*newest_verified_} + window_);
 }
 
 PlayoutNews Playout::advance(Instant now, bool is_last) {

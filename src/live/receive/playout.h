@@ -1,7 +1,7 @@
 // Decides which rendition of each segment is played, and when.
 //
-// A receiver shares no clock with the sender. Each signed packet names its slot, and so shows that
-// its segment began no later than that slot's time ago. The deadline counts from the earliest such
+// A receiver shares no clock with the sender. Each signed packet names its phase, and so shows that
+// its segment began no later than that phase's time ago. The deadline counts from the earliest such
 // bound, so it is never taken to be sooner than it is.
 #pragma once
 
@@ -63,6 +63,8 @@ class Playout {
   PlayoutNews advance(Instant now, bool is_last = false);
 
   const PacketCounts& counts() const { return decoder_.counts(); }
+  // The packets that a signature vouched for.
+  std::uint64_t verified() const { return verified_; }
 
  private:
   struct Held {
@@ -73,6 +75,7 @@ class Playout {
     bool is_played = false;
   };
 
+  bool is_trusted(const HeardPacket& packet) const;
   bool follows_played(std::uint32_t segment) const {
     return last_played_ && *last_played_ + 1 == segment;
   }
@@ -84,11 +87,14 @@ class Playout {
   void close_first(Instant now, PlayoutNews& news);
 
   PacketDecoder decoder_;
+  bool signs_each_packet_;
   Timeline timeline_;
   std::uint32_t window_;
   bool has_renditions_;
   Instant listening_since_;
   std::map<std::uint32_t, Held> held_;
+  std::uint64_t verified_ = 0;
+  std::optional<std::uint32_t> newest_verified_;
   std::optional<std::uint32_t> last_closed_;
   std::optional<std::uint32_t> last_played_;
   std::uint32_t after_gap_ = 0;  // The first of those that were played in a row.

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "cluster/feed/timing.h"
+#include "core/coding/header/label.h"
 
 namespace layercast::inline live {
 
@@ -24,8 +25,11 @@ void ClusterSender::take(const Bundle& bundle) {
   for (const std::string& packet : bundle.packets) {
     const std::uint32_t segment = schedule.segment_of(slot);
     const Instant due = start + schedule.air_time(slot++);
-    if (packet.empty() || due < now) continue;
-    queue_.add(due, Bytes(packet.begin(), packet.end()));
+    // No receiver reads the packets of a plan that an earlier release stored.
+    const std::optional<LabelledHeader> head = parse_labelled_header(as_bytes(packet));
+    if (!head || head->label.version != kHeaderVersion || due < now) continue;
+    const ByteView on_air = without_label(as_bytes(packet));
+    queue_.add(due, Bytes(on_air.begin(), on_air.end()));
     if (segment >= next_to_report_) ++packets_[segment];
   }
   air_->wake();

@@ -27,7 +27,7 @@ RunSettings settings_of(RunId id, std::uint64_t serial) {
 }
 
 std::string packet_of(SlotNumber slot, char salt = 0) {
-  return std::string(slot % 10 == 9 ? 0 : kHeaderBytes + 16000, static_cast<char>(slot + salt));
+  return std::string(slot % 10 == 9 ? 0 : slot_bytes(16000), static_cast<char>(slot + salt));
 }
 
 struct ScriptedTower {

@@ -19,7 +19,7 @@ using testing::ElementsAre;
 using Access = Mapping::Access;
 
 constexpr RingShape kShape{.frames = 3, .slots = 4, .packet_bytes = 100, .settings_bytes = 5};
-constexpr std::size_t kPacketBytes = kHeaderBytes + kShape.packet_bytes;
+constexpr std::size_t kPacketBytes = slot_bytes(kShape.packet_bytes);
 
 Bytes packet_of(std::uint32_t segment, std::uint32_t slot) {
   Bytes packet(kPacketBytes, segment * kShape.slots + slot);

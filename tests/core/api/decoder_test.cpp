@@ -3,12 +3,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <malloc.h>
+#include <sodium.h>
 
 #include <random>
 
 #include "core/api/signature.h"
 #include "core/api/small_broadcast.h"
-#include "core/coding/packet.h"
 #include "support/signed_segment.h"
 #include "support/textbook_rank.h"
 
@@ -29,17 +29,15 @@ std::vector<DecodedLayer> by_segment(std::vector<DecodedLayer> layers) {
   return layers;
 }
 
-// As a stranger would who has read this source: every checksum is right, and the run is ours.
-std::vector<Bytes> forgeries_of(const SmallBroadcast& real, const SmallBroadcast& stranger,
-                                std::uint32_t segments_ahead) {
+// As a stranger would who has read this source: all is right but the key.
+std::vector<Bytes> forgeries_of(const SmallBroadcast& real, std::uint32_t segments_ahead) {
   std::vector<Bytes> forgeries;
-  for (const Bytes& datagram : stranger.datagrams) {
+  for (const Bytes& datagram : real.datagrams) {
     Bytes packet(packet_in(datagram).begin(), packet_in(datagram).end());
     PacketHeader header = parse_header(packet).value();
-    header.run = run_of(real.encoder.announcement().public_key);
     header.segment += segments_ahead;
     write_header(header, packet);
-    forgeries.push_back(PacketSigner({99}).datagram_of(packet));
+    forgeries.push_back(PacketSigner({99}).datagram_of(real.encoder.announcement(), packet));
   }
   return forgeries;
 }
@@ -103,7 +101,7 @@ TEST(PacketDecoder, GivesALayerWithThePacketThatDeterminesIt) {
       PacketDecoder decoder(sent.announcement());
       std::vector<Bytes> rows;
       for (const Bytes& datagram : shuffled(sent.datagrams, seed)) {
-        rows.emplace_back(&datagram[kHeaderBytes], &datagram[kHeaderBytes + kSources]);
+        rows.emplace_back(&datagram[kPacketHeaderBytes], &datagram[kPacketHeaderBytes + kSources]);
         const bool is_determined = rank_of(rows, kSources) == kSources;
         ASSERT_EQ(decoder.receive(datagram),
                   is_determined ? sent.decoded_layers() : std::vector<DecodedLayer>());
@@ -116,10 +114,36 @@ TEST(PacketDecoder, GivesALayerWithThePacketThatDeterminesIt) {
 
 TEST(PacketDecoder, RejectsWhatASenderOfAnEarlierReleaseSigned) {
   for (const std::uint32_t version : {2, 3, 4}) {
-    const SignedSegment sent(MadeUpSegment({{2000, 40}}, 100).in_version(version));
+    SignedSegment sent(MadeUpSegment({{2000, 40}}, 100).in_version(version));
+    const EncodedSegment encoded = sent.segment.encode();
+    std::array<std::uint8_t, crypto_sign_SECRETKEYBYTES> pair{};
+    PublicKey key{};
+    crypto_sign_seed_keypair(key.data(), pair.data(), SecretKey{1}.data());
+    ASSERT_EQ(key, sent.signer.public_key());
     PacketDecoder decoder(sent.announcement());
-    EXPECT_THAT(receive_all(decoder, sent.datagrams), IsEmpty());
+    for (std::uint32_t slot = 0; slot < 40; ++slot) {
+      const ByteView packet = encoded.packet(slot);
+      Bytes datagram(packet.begin(), packet.end());
+      datagram.resize(packet.size() + kSignatureBytes);
+      crypto_sign_detached(&datagram[packet.size()], nullptr, packet.data(), packet.size(),
+                           pair.data());
+      EXPECT_THAT(decoder.receive(datagram), IsEmpty());
+    }
     EXPECT_EQ(decoder.counts(), PacketCounts{.rejected = 40});
+  }
+}
+
+TEST(PacketDecoder, TakesNothingUnderAWrongSeedOrRun) {
+  const SmallBroadcast broadcast(small_plan({"seed=5"}), 1);
+  const Announcement& announced = broadcast.encoder.announcement();
+  PacketDecoder right(announced);
+  EXPECT_EQ(receive_all(right, broadcast.datagrams), broadcast.sent);
+  for (const auto part : {&Announcement::seed, &Announcement::run}) {
+    Announcement wrong = announced;
+    ++(wrong.*part);
+    PacketDecoder decoder(wrong);
+    EXPECT_THAT(receive_all(decoder, broadcast.datagrams), IsEmpty());
+    EXPECT_EQ(decoder.counts(), PacketCounts{.rejected = broadcast.datagrams.size()});
   }
 }
 
@@ -145,8 +169,8 @@ TEST(PacketDecoder, AStrangerCanNeitherPassOffLayersNorMoveTheWindowNorSpoilASeg
   const SmallBroadcast stranger(plan, 2, 2);
   PacketDecoder decoder(real.encoder.announcement());
   EXPECT_THAT(receive_all(decoder, stranger.datagrams), IsEmpty());
-  EXPECT_THAT(receive_all(decoder, forgeries_of(real, stranger, 0)), IsEmpty());
-  EXPECT_THAT(receive_all(decoder, forgeries_of(real, stranger, 1000)), IsEmpty());
+  EXPECT_THAT(receive_all(decoder, forgeries_of(real, 0)), IsEmpty());
+  EXPECT_THAT(receive_all(decoder, forgeries_of(real, 1000)), IsEmpty());
   EXPECT_EQ(decoder.counts(), PacketCounts{.rejected = 3 * stranger.datagrams.size()});
   EXPECT_EQ(receive_all(decoder, real.datagrams), real.sent);
 }
@@ -174,10 +198,13 @@ TEST(PacketDecoder, AReplayKeepsItsOwnNumbersAndCostsTheLiveSegmentNothing) {
 
 TEST(PacketDecoder, NeverMixesTwoVersionsOfASegment) {
   const SignedSegment first(MadeUpSegment({{300, 3}, {100, 1}}, 100, 1));
-  const SignedSegment second(MadeUpSegment({{300, 3}, {100, 1}}, 100, 7));
+  MadeUpSegment other = first.segment;
+  other.layers = {random_bytes(300, 7), random_bytes(100, 8)};
+  const SignedSegment second(other);
   PacketDecoder decoder(first.announcement());
   decoder.receive(first.datagrams[0]);
   EXPECT_THAT(receive_all(decoder, second.datagrams), IsEmpty());
+  EXPECT_EQ(decoder.counts().rejected, second.datagrams.size());
   EXPECT_EQ(receive_all(decoder, first.datagrams), first.decoded_layers());
 }
 
@@ -185,7 +212,7 @@ TEST(PacketDecoder, GivesNothingIfTheSenderSignedAWrongPayload) {
   SignedSegment sent({{300, 6}}, 100);
   Bytes wrong(packet_in(sent.datagrams[0]).begin(), packet_in(sent.datagrams[0]).end());
   wrong.back() ^= 1;
-  sent.datagrams[0] = sent.signer.datagram_of(wrong);
+  sent.datagrams[0] = sent.signer.datagram_of(sent.announcement(), wrong);
   PacketDecoder decoder(sent.announcement());
   EXPECT_THAT(receive_all(decoder, sent.datagrams), IsEmpty());
 }

@@ -180,6 +180,12 @@ TEST(PacketEncoder, ShedsALayerThatIsOverTheLimitEvenWhereItsSlotsAreThere) {
   EXPECT_THROW(PacketEncoder(plan, {1}).encode(0, layers), std::invalid_argument);
 }
 
+TEST(PacketEncoder, RefusesALayerThatNoHeaderCouldTellInItsMode) {
+  const BroadcastPlan plan = small_plan({"budget=20000", "coding.mode='robust'"}, kTwoModes);
+  const std::vector<Bytes> layers{Bytes(8), Bytes(8), Bytes(40 << 14)};
+  EXPECT_THROW(PacketEncoder(plan, {1}).encode(0, layers), std::invalid_argument);
+}
+
 TEST(PacketEncoder, SendsNoPacketThatGivesNobodyAnything) {
   const PacketEncoder encoder(small_plan(), {1}, Oversize::kShed);
   EXPECT_EQ(encoder.encode(0, std::vector{Bytes(10'000), Bytes(1), Bytes(1)}).size(), 0);
@@ -252,7 +258,8 @@ TEST(PacketEncoder, SaysWhichModeEachPacketTakes) {
   const BroadcastPlan plan = small_plan({"coding.mode=['robust','fast','fast']"}, kTwoModes);
   for (const TimedPacket& packet : PacketEncoder(plan, {1}).encode(0, zeros_for(plan, 0))) {
     EXPECT_EQ(packet.mode, packet.layer == 1 ? 0 : 1);
-    EXPECT_EQ(packet.bytes.size(), 128 + (packet.layer == 1 ? 40 : 100));
+    // The layers have 16, 13 and 19 packets, so each has two bytes of the trailer.
+    EXPECT_EQ(packet.bytes.size(), 16 + (packet.layer == 1 ? 40 : 100) + 2 + 64);
   }
 }
 

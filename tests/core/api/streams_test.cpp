@@ -147,10 +147,11 @@ TEST_F(LibraryStreams, ADecoderSaysWhatItHeardAndWhetherThatIsSigned) {
   const Bytes datagram = datagrams_of({5}).front();
   const auto slot = static_cast<std::uint32_t>(
       std::ranges::find(sent.packets, datagram, &TimedPacket::bytes) - sent.packets.begin());
+  const std::uint32_t phase = slot * 1024 / 160;
   decoder.receive(datagram);
-  EXPECT_EQ(decoder.last_heard(), (HeardPacket{0, slot, true}));
+  EXPECT_EQ(decoder.last_heard(), (HeardPacket{0, phase, true}));
   decoder.receive(datagram);
-  EXPECT_EQ(decoder.last_heard(), (HeardPacket{0, slot, false}));
+  EXPECT_EQ(decoder.last_heard(), (HeardPacket{0, phase, false}));
   decoder.receive({});
   EXPECT_EQ(decoder.last_heard(), std::nullopt);
 }

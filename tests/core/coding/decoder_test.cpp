@@ -1,7 +1,7 @@
 #include "core/coding/decoder.h"
 
 #include "core/coding/cost.h"
-#include "core/coding/packet.h"
+#include "core/coding/layer_checksum.h"
 #include "support/each_kernel.h"
 #include "support/made_up_segment.h"
 #include "support/row_of.h"
@@ -28,7 +28,7 @@ struct Trial {
     }
     std::ranges::stable_sort(numbers, {}, [&](std::uint32_t number) { return roles[number]; });
     for (const std::uint32_t number : numbers)
-      hear(roles[number], &encoded.packet(number)[kHeaderBytes]);
+      hear(roles[number], &encoded.packet(number)[kSlotHeadBytes]);
     for (std::uint32_t column = 0; column < sources.size(); ++column) {
       if (sources[column] == nullptr) lost.push_back(column);
     }

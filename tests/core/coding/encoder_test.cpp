@@ -3,10 +3,9 @@
 #include <gmock/gmock.h>
 #include <isa-l/erasure_code.h>
 
-#include <cstring>
 #include <numeric>
 
-#include "core/coding/packet.h"
+#include "core/coding/header/label.h"
 #include "core/coding/stored/grouping.h"
 #include "support/made_up_segment.h"
 #include "support/row_of.h"
@@ -124,33 +123,73 @@ TEST(Coefficients, HaveTheDensityAskedFor) {
   EXPECT_NEAR(share_not_zero({.field = Field::kBinary, .density = 0.7}), 0.7, 0.002);
 }
 
-TEST(Encoder, SendsWhatEachHeaderSays) {
-  constexpr std::uint32_t kPacketBytes = 194;
-  const MadeUpSegment segment({{3684, 130},
-                               {0, 1},
-                               {4000, 60, GroupedCode{.groups = 4, .globals = 7}},
-                               {4000, 70, RoundCode{.copies = 2, .weight = 4, .globals = 7}},
-                               {1000, 20, RandomCode{Field::kBinary, 2}},
-                               {2000, 20, RandomCode{.copies = 0, .density = 0.3}},
-                               {7000, 90, kAnyShuffled}},
-                              kPacketBytes);
-  const EncodedSegment encoded = segment.encode();
-  for (std::uint32_t slot = 0; slot < segment.plan.allocation.schedule.size(); ++slot) {
-    const PacketHeader header = parse_header(encoded.packet(slot)).value();
-    EXPECT_EQ(header.slot, slot);
-    EXPECT_EQ(header.plan, digest(segment.plan));
-    EXPECT_EQ(header.layering, (Layering{7, 0b0010}));
-    ASSERT_EQ(header.layer, segment.plan.allocation.schedule[slot]);
-    EXPECT_EQ(header.content, segment.plan.contents[header.layer - 1]);
-
-    const Bytes& layer = segment.layers[header.layer - 1];
-    const Bytes row = row_of(header.repair, header.role, header.source_packets());
-    Bytes expected(kPacketBytes);
-    for (std::size_t i = 0; i < layer.size(); ++i) {
-      expected[i % kPacketBytes] ^= gf_mul(row[i / kPacketBytes], layer[i]);
+// The payloads of a layer's source packets: its bytes, and behind them each of `tails` in shares.
+std::vector<Bytes> source_packets_of(const Bytes& layer, std::size_t packet_bytes,
+                                     const std::vector<Bytes>& tails) {
+  std::vector<Bytes> packets(divide_up(layer.size(), packet_bytes), Bytes(packet_bytes));
+  for (std::size_t i = 0; i < layer.size(); ++i)
+    packets[i / packet_bytes][i % packet_bytes] = layer[i];
+  for (const Bytes& tail : tails) {
+    std::size_t next = 0;
+    for (Bytes& packet : packets) {
+      for (std::size_t i = 0; i < divide_up(tail.size(), packets.size()); ++i, ++next)
+        packet.push_back(next < tail.size() ? tail[next] : 0);
     }
-    ASSERT_TRUE(std::ranges::equal(encoded.packet(slot).subspan(kHeaderBytes), expected)) << slot;
   }
+  return packets;
+}
+
+void expect_what_each_header_says(const MadeUpSegment& segment, const Layering& layering,
+                                  const std::vector<Bytes>& appendices = {}) {
+  const Plan& plan = segment.plan;
+  const EncodedSegment encoded(plan, segment.layers, appendices);
+  for (std::uint32_t slot = 0; slot < plan.allocation.schedule.size(); ++slot) {
+    const LabelledHeader head = parse_labelled_header(encoded.packet(slot)).value();
+    const PacketHeader& header = head.header;
+    EXPECT_EQ(head.label.slot, slot);
+    EXPECT_EQ(head.label.plan, digest(plan));
+    EXPECT_EQ(header.plan_tag, tag_of(digest(plan)));
+    EXPECT_EQ(header.layering, layering);
+    ASSERT_EQ(header.layer, plan.allocation.schedule[slot]);
+
+    const std::size_t index = header.layer - 1;
+    std::vector<Bytes> tails;
+    if (plan.coding_version == kCodingVersion) {
+      EXPECT_EQ(first_slot_in(header.phase, plan.allocation.schedule.size()), slot);
+      const Trailer trailer = trailer_of(plan.contents[index]);
+      tails.emplace_back(trailer.begin(), trailer.end());
+    } else {
+      EXPECT_EQ(head.stored_content, plan.contents[index]);
+    }
+    if (!appendices.empty()) tails.push_back(appendices[index]);
+    const std::vector<Bytes> sources =
+        source_packets_of(segment.layers[index], plan.packet_bytes, tails);
+    ASSERT_EQ(header.source_packets, sources.size());
+    const Bytes row = row_of(head.repair(), header.role, sources.size());
+    Bytes expected(sources.empty() ? plan.packet_bytes : sources[0].size());
+    for (std::size_t source = 0; source < sources.size(); ++source) {
+      for (std::size_t i = 0; i < expected.size(); ++i)
+        expected[i] ^= gf_mul(row[source], sources[source][i]);
+    }
+    ASSERT_TRUE(std::ranges::equal(encoded.packet(slot).subspan(kSlotHeadBytes), expected)) << slot;
+  }
+}
+
+TEST(Encoder, SendsWhatEachHeaderSays) {
+  std::vector<LayerWish> wishes{{3684, 130},
+                                {0, 1},
+                                {1, 3},
+                                {1000, 20, RandomCode{Field::kBinary, 2}},
+                                {2000, 20, RandomCode{.copies = 0, .density = 0.3}},
+                                {7000, 90, kAnyShuffled}};
+  for (const std::uint32_t packet_bytes : {190, 192, 194}) {
+    const MadeUpSegment segment(wishes, packet_bytes);
+    expect_what_each_header_says(segment, {6, 0b10});
+    expect_what_each_header_says(segment, {6, 0b10}, std::vector(6, random_bytes(64, 9)));
+  }
+  wishes.push_back({4000, 60, GroupedCode{.groups = 4, .globals = 7}});
+  wishes.push_back({4000, 70, RoundCode{.copies = 2, .weight = 4, .globals = 7}});
+  expect_what_each_header_says(MadeUpSegment(wishes, 194), {8, 0b10});
 }
 
 TEST(Encoder, SendsTheSameBytesInEveryBuild) {
@@ -171,11 +210,11 @@ TEST(Encoder, SendsTheSameBytesInEveryBuild) {
 
 TEST(Encoder, GivesEachLayerThePayloadOfItsMode) {
   const EncodedSegment encoded = MadeUpSegment({{100, 5, {}, 1}, {100, 2}}, {100, 30}).encode();
-  EXPECT_EQ(encoded.packet(0).size(), kHeaderBytes + 30);
-  EXPECT_EQ(encoded.packet(5).size(), kHeaderBytes + 100);
-  const PacketHeader header = parse_header(encoded.packet(0)).value();
-  EXPECT_EQ(header.mode, 1);
-  EXPECT_EQ(header.source_packets(), 4);
+  EXPECT_EQ(without_label(encoded.packet(0)).size(), 16 + 30 + 5);
+  EXPECT_EQ(without_label(encoded.packet(5)).size(), 16 + 100 + 20);
+  const LabelledHeader head = parse_labelled_header(encoded.packet(0)).value();
+  EXPECT_EQ(head.label.mode, 1);
+  EXPECT_EQ(head.header.source_packets, 4);
 }
 
 TEST(Encoder, LeavesIdleSlotsEmpty) {
@@ -186,95 +225,19 @@ TEST(Encoder, LeavesIdleSlotsEmpty) {
   EXPECT_THAT(encoded.air().slots, testing::ElementsAre(SlotState::kIdle, SlotState::kPacket));
 }
 
-TEST(Header, IsRefusedIfThePacketIsShortOrDamaged) {
-  const EncodedSegment encoded = MadeUpSegment({{100, 2}}, 100).encode();
-  Bytes packet(encoded.packet(0).begin(), encoded.packet(0).end());
-  EXPECT_TRUE(parse_header(packet));
-  EXPECT_FALSE(parse_header(ByteView(packet).first(packet.size() - 1)));
-  EXPECT_FALSE(parse_header(ByteView(packet).first(10)));
-  for (std::size_t bit = 0; bit < kHeaderBytes * 8; ++bit) {
-    packet[bit / 8] ^= 1 << (bit % 8);
-    EXPECT_FALSE(parse_header(packet)) << bit;
-    packet[bit / 8] ^= 1 << (bit % 8);
+TEST(LabelledHeader, IsRefusedIfThePacketIsShortOrDamaged) {
+  for (const std::uint32_t version : {4U, kCodingVersion}) {
+    const EncodedSegment encoded = MadeUpSegment({{100, 2}}, 100).in_version(version).encode();
+    Bytes packet(encoded.packet(0).begin(), encoded.packet(0).end());
+    EXPECT_TRUE(parse_labelled_header(packet));
+    EXPECT_FALSE(parse_labelled_header(ByteView(packet).first(packet.size() - 1)));
+    EXPECT_FALSE(parse_labelled_header(ByteView(packet).first(10)));
+    for (std::size_t bit = 0; bit < kSlotHeadBytes * 8; ++bit) {
+      packet[bit / 8] ^= 1 << (bit % 8);
+      EXPECT_FALSE(parse_labelled_header(packet)) << bit;
+      packet[bit / 8] ^= 1 << (bit % 8);
+    }
   }
-}
-
-TEST(Header, IsRefusedIfItHasTheBitsOfTwoCodes) {
-  constexpr std::uint8_t kBinary = 1 << 2;
-  constexpr std::uint8_t kGroups = 1 << 3;
-  constexpr std::uint8_t kRepeated = 1 << 4;
-  for (const auto& [rows, bit] : {std::pair<CodeRows, std::uint8_t>{GroupedRows{2}, kBinary},
-                                  {GroupedRows{2}, kRepeated},
-                                  {RoundRows{2}, kBinary},
-                                  {RoundRows{2}, kGroups},
-                                  {ShuffledRows{2}, kRepeated}}) {
-    Bytes packet(kHeaderBytes + 10);
-    write_header({.layer = 1,
-                  .packet_bytes = 10,
-                  .content = {41},
-                  .layering = {1},
-                  .repair = {0, rows},
-                  .version = 4},
-                 packet);
-    const auto survives = [&] {
-      const std::uint64_t check = checksum(ByteView(packet).first(kCheckedHeaderBytes)).low;
-      std::memcpy(&packet[kCheckedHeaderBytes], &check, kHeaderBytes - kCheckedHeaderBytes);
-      return parse_header(packet).has_value();
-    };
-    EXPECT_TRUE(survives());
-    packet[1] |= bit;
-    EXPECT_FALSE(survives());
-  }
-}
-
-TEST(Header, IsRefusedIfItNamesWhatCannotExist) {
-  const auto survives = [](void (*change)(PacketHeader&)) {
-    PacketHeader header{.layer = 1,
-                        .packet_bytes = 10,
-                        .content = {41},
-                        .layering = {1},
-                        .repair = {.rows = GroupedRows{2}},
-                        .role = {PacketKind::kLocal, 256 + 253},
-                        .version = 4};
-    change(header);
-    Bytes packet(kHeaderBytes + 10);
-    write_header(header, packet);
-    return parse_header(packet).has_value();
-  };
-  EXPECT_TRUE(survives([](PacketHeader&) {}));
-  EXPECT_TRUE(survives([](PacketHeader& h) { h.role = {PacketKind::kSource, 4}; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { h.role = {PacketKind::kSource, 5}; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { ++h.role.index; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { h.role.index += 256; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { h.repair.rows = GroupedRows{1}; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { h.repair.rows = GroupedRows{6}; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { h.version = 5; }));
-  static constexpr auto kAsXorRow = [](PacketHeader& h) {
-    h.repair.rows = RoundRows{2};
-    h.role = {PacketKind::kXor, 3 * kMaxXorRounds - 1};
-  };
-  EXPECT_TRUE(survives(kAsXorRow));
-  EXPECT_FALSE(survives([](PacketHeader& h) { kAsXorRow(h), ++h.role.index; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { kAsXorRow(h), h.repair.rows = RoundRows{0}; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { kAsXorRow(h), h.repair.rows = RoundRows{6}; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { kAsXorRow(h), h.version = 2; }));
-  static constexpr auto kAsShuffled = [](PacketHeader& h) {
-    h.repair.rows = ShuffledRows{2};
-    h.role = {PacketKind::kXor, 0xffffff};
-  };
-  EXPECT_TRUE(survives(kAsShuffled));
-  EXPECT_FALSE(survives([](PacketHeader& h) { kAsShuffled(h), h.repair.rows = ShuffledRows{0}; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { kAsShuffled(h), h.repair.rows = ShuffledRows{6}; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { kAsXorRow(h), h.version = 5; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { kAsShuffled(h), h.version = 3; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { kAsShuffled(h), h.version = kHeaderVersion + 1; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { h.layer = 0; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { h.layer = 2; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { h.mode = 16; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { h.packet_bytes = 0; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { h.layering.empty = 1; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { h.content.bytes = 10'000; }));
-  EXPECT_FALSE(survives([](PacketHeader& h) { h.content.bytes = 4'000'000'000; }));
 }
 
 }  // namespace

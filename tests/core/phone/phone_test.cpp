@@ -52,7 +52,7 @@ class Stage {
   }
 
   void flip(std::uint32_t slot, std::size_t byte = 7) {
-    packets_[slot * stride() + kHeaderBytes + byte] ^= 0x10;
+    packets_[slot * stride() + kSlotHeadBytes + byte] ^= 0x10;
   }
 
   Phones& tune(const Kernel& kernel = chosen_kernel()) {
@@ -224,9 +224,39 @@ TEST(Phone, CountsAndDropsPacketsThatDoNotBelong) {
   stray(0, [](Plan&) {});
   stray(1, [](Plan& plan) { ++plan.run; });
   stray(2, [](Plan& plan) { ++plan.segment; });
-  stage.put(3, Bytes(kHeaderBytes / 2));
+  stage.put(3, Bytes(kSlotHeadBytes / 2));
 
   EXPECT_EQ(stage.tune().dropped(), (Dropped{1, 1, 1, 1}));
+  EXPECT_EQ(stage.decoded(), stage.segment.layers);
+}
+
+// Each brings its own true checksum along.
+TEST(Phone, NeverReportsTwoLayersThatChangedPlaces) {
+  for (const LayerCode& code : {LayerCode(), kAnyShuffled}) {
+    Stage stage(std::vector<LayerWish>(2, {4000, 80, code}));
+    for (std::uint32_t slot = 0; slot < 160; ++slot) {
+      const ByteView other = stage.sent((slot + 80) % 160);
+      LabelledHeader head = parse_labelled_header(other).value();
+      head.header.layer = 3 - head.header.layer;
+      Bytes packet(other.begin(), other.end());
+      write_labelled_header(head, packet);
+      stage.put(slot, packet);
+    }
+    EXPECT_EQ(stage.play(), (Outcome{0, Cause::kFailed}));
+  }
+}
+
+TEST(Phone, ReadsNeitherTheSlotNorTheDigestOfALabel) {
+  Stage stage(kFourLayers);
+  for (std::uint32_t slot = 0; slot < 80; ++slot) {
+    Bytes packet(stage.sent(slot).begin(), stage.sent(slot).end());
+    LabelledHeader head = parse_labelled_header(packet).value();
+    head.label.slot = 0;
+    head.label.plan = slot;
+    write_labelled_header(head, packet);
+    stage.put(slot, packet);
+  }
+  EXPECT_EQ(stage.tune().dropped(), Dropped());
   EXPECT_EQ(stage.decoded(), stage.segment.layers);
 }
 
@@ -288,7 +318,7 @@ TEST(Phone, ReadsExactlyKOfTheShuffledPacketsThatItHeardAloneOrInABatch) {
 
   std::vector<std::uint32_t> read(batch.size());
   for (std::uint32_t slot = 0; slot < kSlots; ++slot) {
-    std::uint8_t& byte = packets[slot * slot_stride(100) + kHeaderBytes + slot % 100];
+    std::uint8_t& byte = packets[slot * slot_stride(100) + kSlotHeadBytes + slot % 100];
     byte ^= 1;
     const std::span<const Outcome> played = phones.play(batch);
     const std::vector<Outcome> together(played.begin(), played.end());

@@ -124,6 +124,20 @@ TEST_F(Playing, ReplaysAndLatePacketsChangeNothing) {
   EXPECT_EQ(times[2], 2s + kLeadingIn);
 }
 
+TEST_F(Playing, WithSignedLayersKeepsTheSameTimesAndOutlivesAStrayDatagram) {
+  state = std::make_shared<BroadcastPlan::State>(three_renditions({"coding.sign=layer"}));
+  encoder = PacketEncoder(BroadcastPlan(state), {1});
+  send(0, 0s);
+  send(1, 1s, only_renditions_to(1));
+  send(2, 2s, [](const TimedPacket& packet) { return packet.air_time < 50ms; });
+  send(3, 3s, only_renditions_to(2));
+  air.emplace(1200ms, encoder.encode(1'000'000, renditions_of(0)).front().bytes);
+  listen();
+  EXPECT_THAT(order, ElementsAre("0:3", "1:1", "3:2"));
+  EXPECT_EQ(times[0], kLeadingIn);
+  EXPECT_EQ(reports.at(2).rendition, 0);
+}
+
 TEST_F(Playing, AStalePacketHoldsNothingUp) {
   send(1, 0s, only_renditions_to(1));
   send(0, 1500ms, [](const TimedPacket& packet) { return packet.air_time < 50ms; });

@@ -84,6 +84,13 @@ BUGS = {
             "Phone.NeverReportsALayerWithAFlippedBitNorOneAboveIt",
         ),
         Bug(
+            "swapped-layers",
+            "partial_coverage",
+            Rule.TRUE_LAYERS,
+            "phone",
+            "Phone.NeedsNoRepairWithoutLoss",
+        ),
+        Bug(
             "air-before-commit",
             "towers_cut_from_store",
             Rule.COMMIT_FIRST,

@@ -15,7 +15,7 @@ constexpr std::size_t kMostBundleBytes = 256 << 10;
 FeedSchedule::FeedSchedule(const Scenario& scenario)
     : timeline_(scenario.timeline()),
       segments_(scenario.segments),
-      slot_bytes_(kHeaderBytes + scenario.packet_bytes) {
+      slot_bytes_(slot_bytes(scenario.packet_bytes)) {
   const auto period_of = [this](std::uint32_t slot) {
     return timeline_.start_of_slot(slot) / kBundlePeriod;
   };

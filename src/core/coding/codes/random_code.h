@@ -11,7 +11,7 @@ namespace layercast::inline coding {
 struct RandomRows {
   Field field = Field::kBytes;
   std::uint16_t density = Coefficients::kDense;
-  bool repeated = false;  // Whether source packets are sent again after repair packets.
+  bool repeated = false;  // Whether source packets are sent again. Only stored headers tell it.
 
   Coefficients coefficients(std::uint32_t seed) const { return {seed, field, density}; }
   bool has(PacketRole role, std::uint32_t sources) const;

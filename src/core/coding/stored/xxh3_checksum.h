@@ -8,8 +8,6 @@
 
 namespace layercast::inline coding {
 
-inline constexpr std::uint32_t kLastVersionWithXxh3 = 4;
-
 // Version 2 of the header hashes the bytes as they are. Versions 3 and 4 hash the first 64 bytes of
 // every source packet, then the next 64 of each, and so on, with zeros where a packet has ended,
 // and then 256 more zeros.

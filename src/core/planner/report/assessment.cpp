@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "core/base/parallel.h"
-#include "core/coding/air.h"
+#include "core/coding/header/sizes.h"
 #include "core/planner/report/event_assessment.h"
 #include "core/planner/run/best_bitrate.h"
 #include "core/planner/run/planner_memory.h"
@@ -23,8 +23,10 @@ double air_kbps(const PlannedRun& run, const Attendance& is_sent = {}) {
   for (std::size_t index = 0; index < run.classes().size(); ++index) {
     const Split& split = run.split(index);
     for (std::size_t layer = 0; layer < split.packets.size(); ++layer) {
+      const std::uint32_t video = scenario.packet_bytes_in(split.modes[layer]);
+      const std::size_t sources = divide_up(run.classes()[index].sizes[layer], video);
       bytes += classes[index].share * split.packets[layer] *
-               (scenario.packet_bytes_in(split.modes[layer]) + kHeaderBytes);
+               static_cast<double>(kPacketHeaderBytes + payload_bytes(video, sources));
     }
   }
   return 8 * bytes / scenario.segment_ms;

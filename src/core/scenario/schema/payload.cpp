@@ -1,5 +1,5 @@
 // What the headers leave of a transport block.
-#include "core/coding/air.h"
+#include "core/coding/header/sizes.h"
 #include "core/scenario/lte_broadcast.h"
 #include "core/scenario/schema/schema.h"
 #include "core/scenario/wording.h"
@@ -8,10 +8,12 @@ namespace layercast::inline scenario {
 namespace {
 
 std::uint32_t header_bytes(const Setting& document) {
-  constexpr std::uint32_t kSignatureUdpAndIpv4 = 64 + 8 + 20;
+  constexpr std::uint32_t kSignatureUdpAndIpv4 = kSignatureBytes + 8 + 20;
+  constexpr std::uint32_t kOwnBytes = 64;
+  static_assert(kOwnBytes >= kPacketHeaderBytes + kTrailerBytes);
   if (const Setting overhead = document["overhead_bytes"])
-    return kHeaderBytes + overhead.whole(0, kMaxPacketBytes);
-  return kHeaderBytes + kSignatureUdpAndIpv4 +
+    return kOwnBytes + overhead.whole(0, kMaxPacketBytes);
+  return kOwnBytes + kSignatureUdpAndIpv4 +
          (document["carrier"]["standard"] ? kLteRlcAndMacBytes : 0);
 }
 

@@ -18,6 +18,7 @@ inline constexpr std::array<std::string_view, 3> kSchemeNames{"auto", "systemati
 inline constexpr std::array<std::string_view, 4> kFaultNames{"kill", "restart", "pause", "cut"};
 inline constexpr std::array<std::string_view, 2> kProtectNames{"worst-phone", "group"};
 inline constexpr std::array<std::string_view, 2> kBearerNames{"free", "fixed"};
+inline constexpr std::array<std::string_view, 2> kSigningNames{"packet", "layer"};
 
 inline constexpr Bounds kIntervalsMs{kMinIntervalMs, kMaxIntervalMs};
 inline constexpr Bounds kSinrDb{-kMaxSinrDb, kMaxSinrDb};

@@ -186,8 +186,9 @@ void read_video(const Setting& document, Scenario& scenario, Attachments& attach
 }
 
 Coding read_coding(const Setting& table, const Scenario& scenario) {
-  table.allow_only({"scheme", "field", "density", "packets", "mode", "bearers"});
+  table.allow_only({"scheme", "field", "density", "packets", "mode", "bearers", "sign"});
   Coding coding;
+  if (table["sign"]) coding.signing = static_cast<Signing>(table["sign"].choice(kSigningNames));
   if (const Setting bearers = table["bearers"]) {
     coding.bearers = static_cast<Bearers>(bearers.choice(kBearerNames));
   } else if (scenario.carrier && scenario.carrier->is_standard) {

@@ -67,7 +67,7 @@ TEST(FeedSchedule, TellsTheSlotsAndSegmentsFromTheTime) {
 
 TEST(FeedSchedule, OnlyWholeBundlesOfTheRunFitThoughTheirPacketsMayDifferInSize) {
   const FeedSchedule schedule(scenario_of(100, 1000));
-  const std::string packet(kHeaderBytes + 1000, 'x');
+  const std::string packet(slot_bytes(1000), 'x');
   EXPECT_TRUE(schedule.fits({2, {packet, ""}}));
   EXPECT_TRUE(schedule.fits({2, {packet, packet.substr(600)}}));
   EXPECT_FALSE(schedule.fits({1, {packet, packet}}));

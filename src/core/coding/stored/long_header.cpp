@@ -1,10 +1,9 @@
-#include "core/coding/packet.h"
+#include "core/coding/stored/long_header.h"
 
 #include <bit>
 #include <cstring>
 
 #include "core/base/error.h"
-#include "core/coding/air.h"
 
 namespace layercast::inline coding {
 namespace {
@@ -39,10 +38,10 @@ struct Wire {
   std::uint64_t packet_bytes : 16;
   std::uint64_t check : 24;
 };
-static_assert(sizeof(Wire) == kHeaderBytes && std::endian::native == std::endian::little);
+static_assert(sizeof(Wire) == kSlotHeadBytes && std::endian::native == std::endian::little);
 
 std::uint32_t check_of(const Wire& wire) {
-  const ByteView checked(reinterpret_cast<const std::uint8_t*>(&wire), kCheckedHeaderBytes);
+  const ByteView checked(reinterpret_cast<const std::uint8_t*>(&wire), kCheckedLongHeaderBytes);
   return checksum(checked).low & 0xffffff;
 }
 
@@ -83,9 +82,8 @@ CodeRows rows_of(const WireRows& wire) {
 
 bool fits_its_version(const Wire& wire) {
   if ((wire.ends_layer || wire.ends_sources) && wire.version != 3) return false;
-  const bool is_retired = wire.grouped || (wire.has_xor_rows && !wire.shuffled);
   const int first = wire.shuffled ? 4 : wire.has_xor_rows ? 3 : 2;
-  return wire.version >= first && wire.version <= (is_retired ? 4 : kHeaderVersion);
+  return wire.version >= first && !has_trailer(wire.version);
 }
 
 bool has_known_form(const Wire& wire) {
@@ -94,76 +92,76 @@ bool has_known_form(const Wire& wire) {
          wire.mode < kMaxPlanModes && wire.check == check_of(wire);
 }
 
-bool names_a_packet(const PacketHeader& header) {
-  const std::uint32_t sources = header.source_packets();
-  return header.layering.is_empty(header.layer) == (sources == 0) && sources <= kMaxSourcePackets &&
-         header.repair.has(header.role, sources);
-}
-
 }  // namespace
 
-void write_header(const PacketHeader& header, ByteSpan packet) {
-  ensure(packet.size() >= kHeaderBytes);
-  const WireRows rows = std::visit(ToWire(), header.repair.rows);
+void write_long_header(const LabelledHeader& head, ByteSpan packet) {
+  ensure(packet.size() >= kSlotHeadBytes);
+  const Label& label = head.label;
+  const PacketHeader& header = head.header;
+  const WireRows rows = std::visit(ToWire(), header.rows);
   Wire wire{
-      .version = header.version,
+      .version = label.version,
       .kind = static_cast<std::uint8_t>(header.role.kind),
       .binary = rows.binary,
       .grouped = rows.grouped,
       .repeated = rows.repeated,
       .has_xor_rows = rows.has_xor_rows,
-      .ends_layer = header.ends_layer,
-      .ends_sources = header.ends_sources,
+      .ends_layer = head.ends_layer,
+      .ends_sources = head.ends_sources,
       .layers_below = static_cast<std::uint8_t>(header.layer - 1),
       .layers_above = static_cast<std::uint8_t>(header.layering.layers - header.layer),
-      .mode = header.mode,
+      .mode = label.mode,
       .empty_layers = header.layering.empty,
       .shape = rows.shape,
-      .run = header.run,
+      .run = label.run,
       .segment = header.segment,
-      .seed = header.repair.seed,
-      .plan = header.plan,
-      .checksum_low = header.content.checksum.low,
-      .checksum_high = header.content.checksum.high,
-      .layer_bytes = header.content.bytes,
+      .seed = label.seed,
+      .plan = label.plan,
+      .checksum_low = head.stored_content.checksum.low,
+      .checksum_high = head.stored_content.checksum.high,
+      .layer_bytes = head.stored_content.bytes,
       .index = header.role.index,
       .shuffled = rows.shuffled,
-      .slot = header.slot,
-      .packet_bytes = header.packet_bytes,
+      .slot = label.slot,
+      .packet_bytes = label.payload_bytes,
   };
   wire.check = check_of(wire);
   std::memcpy(packet.data(), &wire, sizeof wire);
 }
 
-std::optional<PacketHeader> parse_header(ByteView packet) {
-  if (packet.size() < kHeaderBytes) return std::nullopt;
+std::optional<LabelledHeader> parse_long_header(ByteView packet) {
+  if (packet.size() < kSlotHeadBytes) return std::nullopt;
   Wire wire;
   std::memcpy(&wire, packet.data(), sizeof wire);
-  if (!has_known_form(wire) || packet.size() < kHeaderBytes + wire.packet_bytes)
+  if (!has_known_form(wire) || packet.size() < kSlotHeadBytes + wire.packet_bytes)
     return std::nullopt;
 
   const WireRows rows{wire.binary != 0,       wire.grouped != 0,  wire.repeated != 0,
                       wire.has_xor_rows != 0, wire.shuffled != 0, wire.shape};
   const PacketHeader header{
-      .run = wire.run,
       .segment = wire.segment,
-      .slot = static_cast<std::uint32_t>(wire.slot),
-      .layer = static_cast<std::uint8_t>(wire.layers_below + 1),
-      .mode = wire.mode,
-      .packet_bytes = static_cast<std::uint16_t>(wire.packet_bytes),
-      .plan = wire.plan,
-      .content = {static_cast<std::uint32_t>(wire.layer_bytes),
-                  {wire.checksum_low, wire.checksum_high}},
       .layering = {static_cast<std::uint8_t>(wire.layers_below + 1 + wire.layers_above),
                    wire.empty_layers},
-      .repair = {wire.seed, rows_of(rows)},
-      .role = {static_cast<PacketKind>(wire.kind), static_cast<std::uint32_t>(wire.index)},
-      .version = wire.version,
-      .ends_layer = wire.ends_layer != 0,
-      .ends_sources = wire.ends_sources != 0,
-  };
-  const bool has_stray_bits = std::visit(ToWire(), header.repair.rows) != rows;
-  return !has_stray_bits && names_a_packet(header) ? std::optional(header) : std::nullopt;
+      .plan_tag = tag_of(wire.plan),
+      .layer = static_cast<std::uint8_t>(wire.layers_below + 1),
+      .source_packets = static_cast<std::uint32_t>(divide_up(wire.layer_bytes, wire.packet_bytes)),
+      .rows = rows_of(rows),
+      .role = {static_cast<PacketKind>(wire.kind), static_cast<std::uint32_t>(wire.index)}};
+  const bool has_stray_bits = std::visit(ToWire(), header.rows) != rows;
+  if (has_stray_bits || header.source_packets > kMaxSourcePackets || !names_a_packet(header))
+    return std::nullopt;
+  return LabelledHeader{.label = {.version = wire.version,
+                                  .run = wire.run,
+                                  .seed = wire.seed,
+                                  .mode = wire.mode,
+                                  .payload_bytes = static_cast<std::uint32_t>(wire.packet_bytes),
+                                  .slot = static_cast<std::uint32_t>(wire.slot),
+                                  .plan = wire.plan},
+                        .header = header,
+                        .stored_content = {static_cast<std::uint32_t>(wire.layer_bytes),
+                                           {wire.checksum_low, wire.checksum_high}},
+                        .ends_layer = wire.ends_layer != 0,
+                        .ends_sources = wire.ends_sources != 0};
 }
 
 }  // namespace layercast::inline coding

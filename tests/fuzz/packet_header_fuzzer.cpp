@@ -2,14 +2,14 @@
 #include <array>
 
 #include "core/base/error.h"
-#include "core/coding/header/lean_header.h"
+#include "core/coding/header/packet_header.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace layercast;
-  const std::optional<LeanHeader> header = parse_lean_header({data, size});
+  const std::optional<PacketHeader> header = parse_header({data, size});
   if (!header) return 0;
-  std::array<std::uint8_t, kLeanHeaderBytes> again{};
-  write_lean_header(*header, again);
+  std::array<std::uint8_t, kPacketHeaderBytes> again{};
+  write_header(*header, again);
   ensure(std::equal(again.begin(), again.end(), data));
 
   // Any row that a header can name must be safe to draw.
