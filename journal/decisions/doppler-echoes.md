@@ -1,5 +1,7 @@
 # Packets in step with the Doppler period
 
+[True fading](true-fading.md) has since replaced the chain, which only stored runs still meet.
+
 ## The problem
 
 With a line of sight, the power follows the scattered field. Its correlation J0 has an *echo* after each Doppler period, which dies away

@@ -1,5 +1,7 @@
 # SINR as a channel
 
+[True fading](true-fading.md) has since replaced the chain, which only stored runs still meet.
+
 ## The problem
 
 An operator has a walk test's SINR, and Layercast took loss rates. Turning one into the other by hand went badly wrong. With Rayleigh fading, a sturdy

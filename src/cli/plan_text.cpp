@@ -6,6 +6,7 @@
 
 #include "cli/plan_output.h"
 #include "cli/table.h"
+#include "core/channel/radio/propagation.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/probability/run_risk.h"
 #include "core/scenario/layer_limit.h"
@@ -135,7 +136,7 @@ std::string obstacle_text(const PlanReport& report) {
       lacks_a_mode |= !is_open_to(scenario, mode, group);
     const std::optional<RadioLink> radio = group.assumed.value_or(group.loss).radio;
     if (!radio) continue;
-    const double has = radio->seats->at(group.coverage);
+    const double has = radio->seats->at(group.coverage) + radio->propagation->gain_db();
     const double needs = std::ranges::min(radio->thresholds_db);
     seat = fmt::format(
         "The worst covered seat of {} has {:.1f} dB, and the sturdiest mode "

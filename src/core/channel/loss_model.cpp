@@ -57,8 +57,10 @@ std::size_t TraceReplay::index_at(double placement) const {
 LossModel in_mode(const LossModel& model, std::size_t mode) {
   LossModel result = model;
   result.modes.clear();
-  if (result.radio && mode < result.radio->thresholds_db.size())
+  if (result.radio && mode < result.radio->thresholds_db.size()) {
     result.radio->thresholds_db = {result.radio->thresholds_db[mode]};
+    result.radio->first_mode += mode;
+  }
   if (mode < model.modes.size()) {
     result.extra = model.modes[mode].extra;
     if (const auto& trace = model.modes[mode].trace) result.process = *trace;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "core/channel/radio/seat_link.h"
-
 namespace layercast::inline phone {
 namespace {
 
@@ -105,7 +103,7 @@ void CrowdChannel::draw_own_losses(const Source& source, std::uint32_t phone, do
   const LossModel& model = *source.model;
   const Random random(Stream::kLosses, {scenario_.seed, phone, source.number});
   sampler_.draw(model.process, place, random, segment_, lost);
-  if (model.radio) add_radio_losses(*model.radio, phone, place, lost);
+  if (model.radio) add_radio_losses(source, phone, place, lost);
   if (model.modes.empty() && model.extra.at(1) == 0) return;
   replay_mode_traces(model, random, place, lost);
   add_extra_losses(model,
@@ -118,13 +116,13 @@ void CrowdChannel::replay_mode_traces(const LossModel& model, const Random& rand
                                       SlotWords lost) {
   for (std::size_t mode = 0; mode < model.modes.size(); ++mode) {
     if (!model.modes[mode].trace) continue;
-    trace_lost_.assign(lost.size(), 0);
-    sampler_.draw(*model.modes[mode].trace, place, random, segment_, trace_lost_);
+    mode_lost_.assign(lost.size(), 0);
+    sampler_.draw(*model.modes[mode].trace, place, random, segment_, mode_lost_);
     for (std::size_t word = 0; word < lost.size(); ++word) {
       std::uint64_t known = 0;
       for (std::size_t any = 0; any < model.modes.size(); ++any) known |= slots_in_mode(any, word);
       const std::uint64_t own = slots_in_mode(mode, word);
-      lost[word] = (lost[word] & ~own & (known | trace_lost_[word])) | (trace_lost_[word] & own);
+      lost[word] = (lost[word] & ~own & (known | mode_lost_[word])) | (mode_lost_[word] & own);
     }
   }
 }
@@ -147,18 +145,18 @@ void CrowdChannel::add_extra_losses(const LossModel& model, const Random& random
   }
 }
 
-void CrowdChannel::add_radio_losses(const RadioLink& radio, std::uint32_t phone, double place,
-                                    SlotWords lost) const {
-  const Random random(Stream::kRadioLink, {scenario_.seed, phone});
-  const double start_ms = segment_ * timeline().frame().segment_ms;
+void CrowdChannel::add_radio_losses(const Source& source, std::uint32_t phone, double place,
+                                    SlotWords lost) {
+  if (!source.radio)
+    source.radio.emplace(*source.model->radio, segment_ * timeline().frame().segment_ms,
+                         sampler_.times().starts());
+  source.radio->turn_to(Random(Stream::kRadioLink, {scenario_.seed, phone}), place);
   for (std::size_t mode = 0; mode < slots_by_mode_.size(); ++mode) {
     if (std::ranges::all_of(slots_by_mode_[mode], std::logical_not())) continue;
-    const auto lose = [&](std::uint32_t begin, std::uint32_t end) {
-      for_each_word(begin, end, [&](std::size_t word, std::uint64_t mask) {
-        lost[word] |= mask & slots_in_mode(mode, word);
-      });
-    };
-    SeatLink(radio, place, mode).draw(random, start_ms, sampler_.times().starts(), std::cref(lose));
+    mode_lost_.assign(lost.size(), 0);
+    source.radio->draw(mode, mode_lost_);
+    for (std::size_t word = 0; word < lost.size(); ++word)
+      lost[word] |= mode_lost_[word] & slots_in_mode(mode, word);
   }
 }
 

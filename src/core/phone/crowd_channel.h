@@ -9,6 +9,7 @@
 
 #include "core/base/ranges.h"
 #include "core/channel/block_sampler.h"
+#include "core/channel/radio/seat_link.h"
 #include "core/channel/reception.h"
 #include "core/scenario/moves.h"
 #include "core/scenario/scenario.h"
@@ -49,6 +50,7 @@ class CrowdChannel {
     // 0 for the group's own, and from 1 for the events.
     std::uint64_t number;
     Range slots;
+    mutable std::optional<RadioBlock> radio;
   };
 
   // All that a group's phones have in common in a segment. It is drawn when first needed.
@@ -64,8 +66,7 @@ class CrowdChannel {
                           SlotWords lost);
   void add_extra_losses(const LossModel& model, const Random& random, double place,
                         SlotWords lost) const;
-  void add_radio_losses(const RadioLink& radio, std::uint32_t phone, double place,
-                        SlotWords lost) const;
+  void add_radio_losses(const Source& source, std::uint32_t phone, double place, SlotWords lost);
   // Adds what `mark_lost` loses within a source's slots.
   void add(const Source& source, SlotWords lost, const auto& mark_lost);
   std::uint64_t slots_in_mode(std::size_t mode, std::size_t word) const;
@@ -77,7 +78,7 @@ class CrowdChannel {
   std::span<const Slots> slots_by_mode_;
   std::vector<GroupBlock> groups_;
   Slots source_lost_;
-  Slots trace_lost_;
+  Slots mode_lost_;
 };
 
 }  // namespace layercast::inline phone

@@ -226,7 +226,7 @@ double Problem::sample_margin() const {
   double margin = 0;
   for (const Group& group : scenario_->groups) {
     if (const auto sampled = PhoneChannel({&group.loss}, 0).sampled)
-      margin = std::max(margin, sampled->margin);
+      margin = std::max(margin, sampled->margin_at(1 - scenario_->plan_for));
   }
   return margin;
 }

@@ -55,13 +55,21 @@ std::uint32_t lte_block_bytes(std::uint32_t mhz, std::uint32_t mcs) {
   return kBlockBits[mcs][bandwidth_index(mhz)] / 8;
 }
 
-double lte_threshold_db(std::uint32_t mhz, std::uint32_t mcs) {
+static double bits_per_element(std::uint32_t mhz, std::uint32_t mcs) {
   constexpr double kDataElementsPerBlock = 102;
+  return 8.0 * lte_block_bytes(mhz, mcs) /
+         (kDataElementsPerBlock * kResourceBlocks[bandwidth_index(mhz)]);
+}
+
+double lte_code_rate(std::uint32_t mhz, std::uint32_t mcs) {
+  return bits_per_element(mhz, mcs) / (mcs < 10 ? 2 : mcs < 17 ? 4 : 6);
+}
+
+double lte_threshold_db(std::uint32_t mhz, std::uint32_t mcs) {
   constexpr double kGapDb = 4.5;
-  const double elements = kDataElementsPerBlock * kResourceBlocks[bandwidth_index(mhz)];
-  const double bits_per_element = 8.0 * lte_block_bytes(mhz, mcs) / elements;
   // Rounded, so that no plan depends on the last bit of a logarithm.
-  return std::round(100 * (10 * std::log10(std::exp2(bits_per_element) - 1) + kGapDb)) / 100;
+  return std::round(100 * (10 * std::log10(std::exp2(bits_per_element(mhz, mcs)) - 1) + kGapDb)) /
+         100;
 }
 
 }  // namespace layercast::inline scenario

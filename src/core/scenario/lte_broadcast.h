@@ -18,6 +18,9 @@ inline constexpr std::uint32_t kLteRlcAndMacBytes = 4;
 // A subframe's transport block. `mhz` must be one of kLteMhz.
 std::uint32_t lte_block_bytes(std::uint32_t mhz, std::uint32_t mcs);
 
+// The block's bits over those of the subframe's data elements.
+double lte_code_rate(std::uint32_t mhz, std::uint32_t mcs);
+
 // An estimate of the SINR for 10% BLER without fading, to 0.01 dB: 4.5 dB above Shannon's limit for
 // the block's bits on the subframe's data elements. See journal/decisions/carrier.md.
 double lte_threshold_db(std::uint32_t mhz, std::uint32_t mcs);

@@ -73,8 +73,17 @@ Json keys_of(const RadioLink& radio) {
   } else {
     table["sinr_db"]["packed_seats"] = pack_numbers(seats);
   }
-  if (const std::optional<Fading>& fading = radio.propagation->fading())
+  if (const std::optional<Fading>& fading = radio.propagation->fading()) {
     table["fading"] = {{"doppler_hz", fading->doppler_hz}, {"rician_k", fading->rician_k}};
+    if (!radio.propagation->has_chain())
+      table["fading"].update({{"profile", kProfileNames[static_cast<std::size_t>(fading->profile)]},
+                              {"band_mhz", fading->band_mhz}});
+  }
+  if (const Antennas& antennas = radio.propagation->antennas(); !radio.propagation->has_chain()) {
+    table.update({{"antennas", antennas.count},
+                  {"antenna_correlation", antennas.correlation},
+                  {"sinr_of", kSinrOfNames[antennas.each_has_the_sinr ? 1 : 0]}});
+  }
   if (radio.is_independent) table["independent"] = true;
   return table;
 }
@@ -199,6 +208,7 @@ Json document_of(const Scenario& scenario) {
   for (const Mode& mode : scenario.modes) {
     table["mode"].push_back({{"name", mode.name}, {"packet_bytes", mode.packet_bytes}});
     if (mode.sinr_db) table["mode"].back()["sinr_db"] = *mode.sinr_db;
+    if (mode.code_rate) table["mode"].back()["code_rate"] = *mode.code_rate;
   }
   if (const auto& fades = scenario.groups.front().loss.cell_fades) {
     table["shared_fades"] = document_of(*fades);

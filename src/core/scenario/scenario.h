@@ -109,6 +109,8 @@ struct Mode {
   std::uint32_t packet_bytes = 0;
   // The SINR for 10% BLER without fading.
   std::optional<double> sinr_db;
+  // It matters only under a delay profile, where more parity bridges more of the band.
+  std::optional<double> code_rate;
 };
 
 // Who is promised the target: each judged phone, or only a group's share of outcomes.
@@ -170,6 +172,8 @@ struct Carrier {
   std::optional<double> mhz;
   // Whether a standard gave the modes and the air. A run stores those, and not the standard.
   bool is_standard = false;
+  // What its subcarriers span, if a standard says so. A run stores that with each group's fading.
+  std::optional<double> band_mhz;
 
   // Rounded down.
   std::uint64_t slots_in(std::uint32_t ms) const;

@@ -1,6 +1,7 @@
 """Seeded scenarios in which moves, events, streams and peaks coincide. Each figure is applied.
 
-SEEDS=100:600 tests/cases/try T700 tries other seeds, and with SLOW=1 also traces and steps.
+SEEDS=100:600 tests/cases/try T700 tries other seeds, with SLOW=1 also traces and steps,
+and with FADING=1 seats that fade.
 """
 
 import os
@@ -24,6 +25,23 @@ def some_channel(draw):
             {"gilbert_elliott": {"p": loss / 2, "r": 0.5, "step_ms": 10}},
         ]
     return draw.choice(kinds)
+
+
+def some_seats(draw):
+    profile = draw.choice(["flat", "tdl-a30", "tdl-b100", "tdl-c300"])
+    worst = draw.uniform(10, 16)
+    return {
+        "sinr_db": [worst, worst + 8],
+        "fading": {
+            "doppler_hz": draw.choice([3, 20]),
+            "rician_k": draw.choice([0, 5]),
+            "profile": profile,
+        },
+        "antennas": draw.randint(1, 4),
+        "antenna_correlation": draw.choice([0, 0.6]),
+        "sinr_of": draw.choice(["phone", "antenna"]),
+        "drift_db": draw.choice([0, 0, 2]),
+    }
 
 
 def some_keys(seed, more_bytes=0):
@@ -55,7 +73,12 @@ def some_keys(seed, more_bytes=0):
         event(start + draw.choice([0, 0.5, 4]), length, name, **some_channel(draw))
         for name in ("b", draw.choice("ab"))
     ]
-    if draw.random() < 0.4:
+    if os.environ.get("FADING"):
+        radios = {"sinr_db": 2, "code_rate": 0.35}, {"sinr_db": 7, "code_rate": 0.75}
+        keys["mode"] = [mode | radio for mode, radio in zip(TWO_MODES, radios)]
+        keys["coding"] = {"bearers": draw.choice(["fixed", "free"])}
+        keys["group"] = [each | some_seats(draw) for each in keys["group"]]
+    elif draw.random() < 0.4:
         keys |= {"mode": TWO_MODES, "coding": {"bearers": draw.choice(["fixed", "free"])}}
         events[0]["mode_loss"] = {"fast": draw.choice([0.1, 0.7])}
     else:

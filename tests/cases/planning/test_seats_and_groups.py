@@ -2,6 +2,7 @@
 
 import csv
 import math
+from statistics import fmean
 
 from cases.harness.case import TMP, conclude, write
 from cases.harness.claims import layercast, rival
@@ -70,7 +71,10 @@ def test_unicast_pays_for_a_rare_bad_seat():
         group=[group("a", 40000, sinr_db={"file": "walk.csv"}, fading={"doppler_hz": 5})],
     )
     slots = rival(layercast("plan", file, "--compare"), "unicast")["slots_per_phone"]
-    true = sum(40 * math.exp(10 ** ((2.5 - 0.26 - sinr) / 10)) for sinr in seats) / len(seats)
+    # Even quantiles of the BLER curve, which is a half at 2.24 dB.
+    needs_db = [2.24 + 0.26 * math.log(at / (1000 - at), 9) for at in range(1, 1000)]
+    heard = {at: fmean(math.exp(-(10 ** ((db - at) / 10))) for db in needs_db) for at in set(seats)}
+    true = fmean(40 / heard[sinr] for sinr in seats)
     conclude(abs(slots / true - 1) < 0.1, f"{slots:.1f} slots for each phone, for {true:.1f}")
 
 

@@ -1,8 +1,6 @@
 """A plan for seats' SINR holds on a link that truly fades."""
 
-import cmath
-import math
-import random
+import numpy as np
 
 from cases.harness.case import CONTROL, conclude, need, write
 from cases.harness.commands import as_json, simulate
@@ -13,20 +11,16 @@ EVEN = [2 * packet / PACKETS for packet in range(PACKETS)]
 
 
 def true_failure(doppler_hz, seconds=EVEN, sources=SOURCES, margin_db=MARGIN_DB, k=RICIAN_K):
-    """For packets at these times, under a line of sight and a sum of scattered waves."""
-    blocks, waves = 6000, 32
-    draw = random.Random(1)
-    failures = 0
-    for _ in range(blocks):
-        gains = [complex(math.sqrt(k))] * len(seconds)
-        for index in range(waves):
-            hz = doppler_hz * math.cos(math.pi * (index + draw.random()) / waves)
-            turns = [cmath.rect(1, math.tau * hz * second) for second in seconds]
-            wave = cmath.rect(math.sqrt(draw.expovariate(waves)), math.tau * draw.random())
-            gains = [gain + wave * turn for gain, turn in zip(gains, turns)]
-        level = (k + 1) * 10 ** (-margin_db / 10)
-        failures += sum(abs(gain) ** 2 > level for gain in gains) < sources
-    return failures / blocks
+    """For packets at these times, under a line of sight and exact Gaussian paths."""
+    blocks, waves = 200_000, 256
+    lags = np.subtract.outer(seconds, seconds)
+    shifts = doppler_hz * np.cos(np.pi * (np.arange(waves) + 0.5) / waves)
+    powers, shapes = np.linalg.eigh(np.cos(2 * np.pi * np.multiply.outer(lags, shifts)).mean(2))
+    kept = powers > 1e-9
+    mix = (shapes[:, kept] * np.sqrt(powers[kept] / 2)).T
+    real, imaginary = np.random.default_rng(1).standard_normal((2, blocks, len(mix))) @ mix
+    heard = (real + np.sqrt(k)) ** 2 + imaginary**2 > (k + 1) * 10 ** (-margin_db / 10)
+    return np.mean(heard.sum(1) < sources)
 
 
 def link(doppler_hz, margin_db=MARGIN_DB, k=RICIAN_K):
@@ -97,9 +91,9 @@ video.layer_kbps = [{sources * 4}]
 
 @case("V110")
 def test_the_risk_allows_for_packets_in_step_with_the_doppler_period():
-    true = true_failure(10)
+    true = true_failure(10, margin_db=2.7)
     need(true > 0.01, "true fading keeps the promise")
-    risk = plan_for_even_packets(link(10))["risk"]
+    risk = plan_for_even_packets(link(10, 2.7))["risk"]
     conclude(risk > 0.5, f"{true:.2%} of the blocks fail, at a risk of {risk:.2g}")
 
 

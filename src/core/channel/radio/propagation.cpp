@@ -3,68 +3,23 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <map>
+#include <mutex>
 #include <numbers>
 
 #include "core/base/portable_math.h"
-#include "core/channel/radio/true_fades.h"
+#include "core/channel/radio/fading_chain.h"
+#include "core/channel/radio/outage.h"
+#include "core/channel/radio/wideband.h"
 
 namespace layercast::inline channel {
 namespace {
 
-// The BLER is a half so far below the SINR for 10%, and 90% twice as far below.
-constexpr double kToHalfDb = 0.26;
-constexpr double kNever = 1e-9;
-
-// The table's margins, on either side of 0.
+// The tables' margins, on either side of 0.
 constexpr double kGridDb = 0.1;
 constexpr int kGridSteps = 800;
 
-double periods_per_ms(const Fading& fading) {
-  return std::min(fading.doppler_hz, Fading::kFastestHz) / 1000;
-}
-
-// A logistic curve in dB.
-double unfaded_loss(double margin_db) {
-  const double loss = 1 / (1 + 9 * portable_exp(portable_log(9) * margin_db / kToHalfDb));
-  return std::min(loss, 1 - loss) < kNever ? std::floor(loss + 0.5) : loss;
-}
-
-struct PoissonRace {
-  double wins = 0;
-  double ties = 0;
-};
-
-// How a Poisson count of mean y compares with one of mean k. It is the greater with chance
-// 1 - Q1(sqrt(2k), sqrt(2y)) for Marcum's Q, and the same with chance exp(-k - y) I0(2 sqrt(ky)).
-PoissonRace race(double y, double k) {
-  constexpr double kSureToWin = 600;
-  if (y > kSureToWin) return {.wins = 1};
-  PoissonRace sum;
-  double own = portable_exp(-y);
-  double other = portable_exp(-k);
-  double other_is_less = 0;
-  for (int count = 0; count <= y || own > 1e-17 * sum.wins; ++count) {
-    sum.wins += own * other_is_less;
-    sum.ties += own * other;
-    other_is_less += other;
-    own *= y / (count + 1);
-    other *= k / (count + 1);
-  }
-  return sum;
-}
-
-double blurred_k(const Fading& fading) {
-  // The BLER curve blurs a threshold as much as fading of this factor would.
-  constexpr double kCurveAsRicianK = 800;
-  return fading.rician_k / (1 + fading.rician_k / kCurveAsRicianK);
-}
-
-// Rice's distribution and level-crossing rate, at so many dB below the mean.
-Fades fades_below(double depth_db, double k) {
-  const double level = (k + 1) * portable_exp(-depth_db * std::numbers::ln10 / 10);
-  const PoissonRace odds = race(level, k);
-  return {odds.wins, std::sqrt(2 * std::numbers::pi * level) * odds.ties};
-}
+double from_db(double db) { return portable_exp(db * std::numbers::ln10 / 10); }
 
 // The inverse of the distribution of a drift's steps.
 class GaussianSteps {
@@ -95,76 +50,166 @@ class GaussianSteps {
   std::array<int, kParts> first_in_{};
 };
 
+// Takes a threshold, as a share of the mean power, to the level below which the stand-in's power
+// lies just as often as the band's effective one lies below that threshold.
+class LevelMap {
+ public:
+  LevelMap() = default;
+  // From sorted samples. Beyond what they show, the ratio stays.
+  LevelMap(std::span<const float> effective, std::span<const float> stand_in) {
+    constexpr int kKnots = 14;
+    constexpr double kStep = 0.5;
+    for (int knot = -kKnots; knot <= kKnots; ++knot) {
+      const double share = 1 / (1 + portable_exp(-knot * kStep));
+      const auto quantile = [&](std::span<const float> sample) {
+        return sample[static_cast<std::size_t>(share * static_cast<double>(sample.size()))];
+      };
+      thresholds_.push_back(quantile(effective));
+      ratios_.push_back(quantile(stand_in) / thresholds_.back());
+    }
+  }
+
+  double level_for(double threshold) const {
+    // For what the stand-in and the samples get wrong. See journal/decisions/true-fading.md.
+    constexpr double kAllowance = 1.015;
+    if (ratios_.empty()) return threshold;
+    threshold *= kAllowance;
+    const std::size_t above =
+        std::ranges::upper_bound(thresholds_, threshold) - thresholds_.begin();
+    if (above == 0 || above == ratios_.size())
+      return threshold * (above == 0 ? ratios_.front() : ratios_.back());
+    const double along =
+        (threshold - thresholds_[above - 1]) / (thresholds_[above] - thresholds_[above - 1]);
+    return std::lerp(thresholds_[above - 1] * ratios_[above - 1],
+                     thresholds_[above] * ratios_[above], along);
+  }
+
+ private:
+  std::vector<double> thresholds_;
+  std::vector<double> ratios_;
+};
+
+// For each of the tables' margins, the mean of `loss_at` over a Gaussian offset.
+std::vector<double> over_drift(double deviation_db, const auto& loss_at) {
+  constexpr double kDeviations = 5;
+  const auto reach = static_cast<int>(kDeviations * deviation_db / kGridDb);
+  std::vector<double> weights;
+  double all = 0;
+  for (int step = -reach; step <= reach; ++step) {
+    const double deviations = reach > 0 ? step * kGridDb / deviation_db : 0;
+    all += weights.emplace_back(portable_exp(-deviations * deviations / 2));
+  }
+  std::vector<double> losses;
+  for (int step = -kGridSteps - reach; step <= kGridSteps + reach; ++step)
+    losses.push_back(loss_at(step * kGridDb));
+  std::vector<double> means;
+  for (std::size_t first = 0; first + weights.size() <= losses.size(); ++first) {
+    double sum = 0;
+    for (std::size_t at = 0; at < weights.size(); ++at) sum += weights[at] * losses[first + at];
+    means.push_back(sum / all);
+  }
+  return means;
+}
+
+// Many groups have the same fading, whose samples take up to a tenth of a second.
+template <typename Key>
+auto made_once_for(const Key& key, const auto& make) {
+  static std::mutex mutex;
+  static std::map<Key, std::weak_ptr<typename decltype(make())::element_type>> known;
+  const std::lock_guard lock(mutex);
+  std::erase_if(known, [](const auto& entry) { return entry.second.expired(); });
+  auto value = known[key].lock();
+  if (!value) known[key] = value = make();
+  return value;
+}
+
 }  // namespace
+
+struct Propagation::InMode {
+  LevelMap levels;
+  std::vector<double> mean_losses;
+};
 
 int SlowDrift::draw_step(Random& random) {
   static const GaussianSteps steps;
   return steps.at(random.uniform());
 }
 
-double Fading::ticks_per_ms() const { return 32 * periods_per_ms(*this); }
-
-Fades true_fades(const Fading& fading, double margin_db) {
-  return fades_below(margin_db + kToHalfDb, blurred_k(fading));
+double unfaded_loss(double margin_db) {
+  constexpr double kNever = 1e-9;
+  const double loss = 1 / (1 + 9 * portable_exp(portable_log(9) * margin_db / kToHalfDb));
+  return std::min(loss, 1 - loss) < kNever ? std::floor(loss + 0.5) : loss;
 }
 
-TwoStateChain Fading::chain_at(double margin_db) const {
-  constexpr double kRareInPeriod = 0.05;
-  const Fades fades = true_fades(*this, margin_db);
-  TwoStateChain chain{.clock = TwoStateChain::Clock::kMilliseconds,
-                      .bad_share = fades.share,
-                      .forget_rate = ticks_per_ms()};
-  if (std::min(fades.share, 1 - fades.share) < kNever) {
-    chain.bad_share = std::floor(fades.share + 0.5);
-    return chain;
-  }
-  const double crossings = periods_per_ms(*this) * fades.per_period;
-  chain.forget_rate = std::min(chain.forget_rate, crossings / (fades.share * (1 - fades.share)));
-
-  // A slowed chain has fewer fades, so a layer with nothing to spare would meet none too often.
-  // Rare ones therefore begin as often as the BLER truly passes 10%, and keep their length.
-  const double rare = kRareInPeriod * periods_per_ms(*this);
-  const double slowed = chain.forget_rate * chain.bad_share;
-  if (slowed >= rare) return chain;
-  const Fades shallow = fades_below(margin_db, blurred_k(*this));
-  const double begins =
-      std::clamp(doppler_hz / 1000 * shallow.per_period / (1 - shallow.share), slowed, rare);
-  chain.forget_rate = std::min(chain.forget_rate - slowed + begins, ticks_per_ms());
-  chain.bad_share = begins / chain.forget_rate;
-  return chain;
-}
-
-Propagation::Propagation(std::optional<Fading> fading, SlowDrift drift)
-    : fading_(fading), drift_(drift) {
-  if (!drifts()) return;
-  constexpr double kDeviations = 5;
-  const auto reach = static_cast<int>(kDeviations * drift.deviation_db / kGridDb);
-  std::vector<double> weights;
-  double all = 0;
-  for (int step = -reach; step <= reach; ++step) {
-    const double deviations = step * kGridDb / drift.deviation_db;
-    all += weights.emplace_back(portable_exp(-deviations * deviations / 2));
-  }
-  std::vector<double> losses;
-  for (int step = -kGridSteps - reach; step <= kGridSteps + reach; ++step)
-    losses.push_back(loss_at(step * kGridDb));
-  for (std::size_t first = 0; first + weights.size() <= losses.size(); ++first) {
-    double sum = 0;
-    for (std::size_t at = 0; at < weights.size(); ++at) sum += weights[at] * losses[first + at];
-    mean_losses_.push_back(sum / all);
+Propagation::Propagation(std::optional<Fading> fading, SlowDrift drift, Antennas antennas,
+                         std::span<const double> code_rates)
+    : fading_(fading), drift_(drift), antennas_(antennas) {
+  constexpr std::size_t kPowers = 1 << 17;
+  constexpr std::size_t kBands = 1 << 15;
+  if (!fading && !drifts()) return;
+  process_ = std::make_shared<const FadingProcess>(fading ? process_of(*fading, antennas)
+                                                          : FadingProcess({}, 0, 1));
+  const bool is_wide = fading && fading->profile != DelayProfile::kFlat;
+  std::vector<float> powers;
+  for (std::size_t mode = 0; mode < (is_wide ? code_rates.size() : 1); ++mode) {
+    const double code_rate = is_wide ? code_rates[mode] : 0;
+    Fading at_any_speed = fading.value_or(Fading{.rician_k = HUGE_VAL});
+    at_any_speed.doppler_hz = 0;
+    const auto make = [&] {
+      InMode its;
+      if (is_wide) {
+        if (powers.empty()) powers = process_->sorted_sample(kPowers);
+        its.levels = {effective_powers(*fading, antennas, code_rate, kBands), powers};
+      }
+      // The dither is nearly Gaussian in dB too.
+      const double dither_db = fading ? process_->dither_db() : 0;
+      const double deviation_db =
+          std::sqrt(drift.deviation_db * drift.deviation_db + dither_db * dither_db);
+      its.mean_losses = over_drift(deviation_db, [&](double margin_db) {
+        if (!fading) return unfaded_loss(margin_db);
+        return outage(process_->branches(), its.levels.level_for(from_db(-margin_db - kToHalfDb)));
+      });
+      return std::make_shared<const InMode>(std::move(its));
+    };
+    modes_.push_back(
+        made_once_for(std::tuple(at_any_speed, antennas, code_rate, drift.deviation_db), make));
   }
 }
 
-double Propagation::loss_at(double margin_db) const {
-  return fading_ ? fading_->chain_at(margin_db).bad_share : unfaded_loss(margin_db);
+Propagation Propagation::with_chain(std::optional<Fading> fading, SlowDrift drift) {
+  Propagation propagation(fading, drift);
+  propagation.has_chain_ = true;
+  if (fading && propagation.drifts()) {
+    const auto loss_at = [&](double margin_db) {
+      return fading_chain(*fading, margin_db).bad_share;
+    };
+    propagation.modes_ = {std::make_shared<const InMode>(
+        InMode{.mean_losses = over_drift(drift.deviation_db, loss_at)})};
+  }
+  return propagation;
 }
 
-double Propagation::mean_loss_at(double margin_db) const {
-  if (!drifts()) return loss_at(margin_db);
+const Propagation::InMode& Propagation::in_mode(std::size_t mode) const {
+  return *modes_[std::min(mode, modes_.size() - 1)];
+}
+
+double Propagation::gain_db() const {
+  return antennas_.each_has_the_sinr ? 10 * portable_log(antennas_.count) / std::numbers::ln10 : 0;
+}
+
+float Propagation::level_at(double margin_db, std::size_t mode) const {
+  constexpr double kFarDb = 200;
+  return static_cast<float>(
+      in_mode(mode).levels.level_for(from_db(std::clamp(-margin_db - kToHalfDb, -kFarDb, kFarDb))));
+}
+
+double Propagation::mean_loss_at(double margin_db, std::size_t mode) const {
+  if (!process_) return unfaded_loss(margin_db);
+  if (has_chain_ && fading_ && !drifts()) return fading_chain(*fading_, margin_db).bad_share;
+  const std::vector<double>& losses = in_mode(mode).mean_losses;
   const double place = std::clamp(margin_db / kGridDb + kGridSteps, 0.0, 2.0 * kGridSteps);
-  const std::size_t below = std::min(static_cast<std::size_t>(place), mean_losses_.size() - 2);
-  return std::lerp(mean_losses_[below], mean_losses_[below + 1],
-                   place - static_cast<double>(below));
+  const std::size_t below = std::min(static_cast<std::size_t>(place), losses.size() - 2);
+  return std::lerp(losses[below], losses[below + 1], place - static_cast<double>(below));
 }
 
 }  // namespace layercast::inline channel

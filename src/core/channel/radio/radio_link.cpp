@@ -4,6 +4,8 @@
 #include <cmath>
 #include <functional>
 
+#include <numbers>
+#include "core/channel/radio/fading_chain.h"
 #include "core/channel/radio/seat_link.h"
 
 namespace layercast::inline channel {
@@ -42,8 +44,16 @@ double RadioLink::memory(double placement, double ms) const {
   double most = 0;
   for (std::size_t mode = 0; mode < thresholds_db.size(); ++mode) {
     const SeatLink link(*this, placement, mode);
-    if (const TwoStateChain chain = link.chain_at(); !chain.is_memoryless())
-      most = std::max(most, chain.memory(ms));
+    if (const auto& fading = propagation->fading(); fading && !is_independent) {
+      // Fades are longest for their rate where they take half the time, with a line of sight.
+      const double slowest = 2 * std::numbers::sqrt2 * fading->doppler_hz / 1000;
+      const TwoStateChain chain = propagation->has_chain()
+                                      ? fading_chain(*fading, link.margin_db())
+                                      : TwoStateChain{.clock = TwoStateChain::Clock::kMilliseconds,
+                                                      .bad_share = link.mean_loss(),
+                                                      .forget_rate = slowest};
+      if (!chain.is_memoryless()) most = std::max(most, chain.memory(ms));
+    }
     // A drift that lasts n stretches multiplies a long sum's variance by n, as this ratio does.
     const double stretches = 1000 * propagation->drift().every_s / ms;
     if (link.drifts()) most = std::max(most, (stretches - 1) / (stretches + 1));

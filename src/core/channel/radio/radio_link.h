@@ -28,7 +28,7 @@ struct SeatMap {
 };
 
 struct RadioLink {
-  // The mode that loses least. It loses a slot only when all others would.
+  // The mode that loses least.
   std::size_t sturdiest_mode() const;
   // About the most that a phone's losses in any mode are correlated from one stretch of this
   // length to the next, as the ratio of a geometric series.
@@ -40,6 +40,8 @@ struct RadioLink {
   std::vector<double> thresholds_db;
   // Only as an assumption: each slot is lost by itself, with the seat's mean loss.
   bool is_independent = false;
+  // The mode that the first threshold is for.
+  std::size_t first_mode = 0;
 };
 
 }  // namespace layercast::inline channel

@@ -3,7 +3,7 @@
 //
 //   kind            paths                   exact odds          proof
 //   chain/          lean towards losses     chain/recursion.h
-//   seat/           their drift leans       as one more chain
+//   seat/           their drift leans
 //   trace/          at even offsets                             trace/trace_cover.h
 //
 // A kind must draw weighted paths, and that is enough for every figure. All else is optional, and

@@ -36,6 +36,11 @@ void UsedSlots::add(const Timeline& timeline, std::uint32_t block_slot, std::uin
   frame_ms = timeline.frame().segment_ms;
 }
 
+double PhoneChannel::Sampled::margin_at(double limit) const {
+  constexpr double kUsualLimit = 0.005;
+  return usual_margin * std::sqrt(std::sqrt(std::clamp(kUsualLimit / limit, 1.0, 600.0)));
+}
+
 bool PhoneChannel::is_memoryless() const {
   return !is_only_sampled() &&
          std::ranges::all_of(chains, [](const std::optional<TwoStateChain>& chain) {

@@ -56,10 +56,15 @@ struct PhoneModel {
 
 // A packet is lost if any of the parts loses it.
 struct PhoneChannel {
+  static constexpr std::size_t kChains = 3;
+
   // Of a part that has neither exact odds nor a proof.
   struct Sampled {
-    // A certificate stops at a margin of this share of its limit.
-    double margin = 0;
+    // A certificate stops at a margin of this share of its limit. Rarer failures take more paths
+    // to see, so theirs is wider.
+    double margin_at(double limit) const;
+
+    double usual_margin = 0;
     // A failure that a sample has missed may weigh so many times as much as those that it met.
     double unseen_weight = 1;
   };
@@ -73,8 +78,8 @@ struct PhoneChannel {
   // Whether the slot is lost to the blur of the phase.
   bool blurs(const UsedSlots& slots, std::uint32_t slot) const;
 
-  // What the recursion follows: the phone's own, its group's, the cell's and its seat's.
-  std::array<std::optional<TwoStateChain>, 4> chains;
+  // What the recursion follows: the phone's own, its group's and the cell's.
+  std::array<std::optional<TwoStateChain>, kChains> chains;
   std::optional<Sampled> sampled;
   // What a proof follows.
   std::shared_ptr<const LossTrace> trace;

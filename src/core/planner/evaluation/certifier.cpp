@@ -35,7 +35,11 @@ std::size_t most_rounds(const Cases& cases, const PhoneModel& phone, const Inqui
   const double failures_wanted = has_trace(phone) ? 8000 : 600;
   const auto wanted = static_cast<std::size_t>(
       std::clamp<double>(failures_wanted / rarity_of(inquiry) / kLanes, kUsualRounds, kMost));
-  return batches_for(cases.slots, wanted, kFewestRounds) *
+  // However large the block, it takes some failures to certify with nothing but a sample.
+  const double needed =
+      PhoneChannel(phone, 0).sampled ? std::min(100 / rarity_of(inquiry) / kLanes, kMost) : 0;
+  return batches_for(cases.slots, wanted,
+                     std::max(kFewestRounds, static_cast<std::size_t>(needed))) *
          (inquiry.effort == Effort::kThorough ? kThoroughFactor : 1);
 }
 
@@ -72,9 +76,10 @@ class FailureSum {
         inquiry_(inquiry),
         is_solved_(are_solved(cases, phones.size())),
         most_(most_rounds(cases, phones.front().phone, inquiry)),
-        fine_(
-            PhoneChannel(phones.front().phone, 0).sampled.value_or(PhoneChannel::Sampled()).margin *
-            inquiry.limit / (inquiry.effort == Effort::kThorough ? 2 : 1)),
+        fine_(PhoneChannel(phones.front().phone, 0)
+                  .sampled.value_or(PhoneChannel::Sampled())
+                  .margin_at(inquiry.rarity) *
+              inquiry.limit / (inquiry.effort == Effort::kThorough ? 2 : 1)),
         random_(Stream::kPlanCertificate, {cases.key, key, inquiry.steering_picks}) {
     for (const auto& [phone, weight] : phones)
       open_.push_back({{cases, phone, on_traces, rarity_of(inquiry)}, weight});

@@ -140,7 +140,10 @@ Reach over_phases(const UsedSlots& slots, const ReachOfPhone& reach_of, const Ph
   const Phases phases = phases_of(
       slots, phone, static_cast<std::size_t>(std::ceil(kPhasesInAll * phone.phases)), sampling.key);
   Sampling scaled = sampling;
+  // Without a recursion it takes more paths, and those of a trace cost least.
+  constexpr std::size_t kMostOfOthers = 32;
   if (PhoneChannel(phone, 0).is_only_sampled()) scaled.batches *= kForTraces;
+  if (PhoneChannel(phone, 0).sampled) scaled.batches = std::min(scaled.batches, kMostOfOthers);
   scaled.batches = batches_for(slots, scaled.batches / phases.phones.size(), 2);
   scaled.rarity = std::max(scaled.rarity, kSmallChance);
   Reach mean = mean_over(slots, phases.phones, [&](std::size_t index) {

@@ -5,7 +5,6 @@
 
 #include "core/base/parallel.h"
 #include "core/base/random.h"
-#include "core/planner/channels/seat/echo_excess.h"
 #include "core/planner/channels/trace/trace_cover.h"
 #include "core/planner/made_once.h"
 
@@ -14,14 +13,6 @@ namespace {
 
 bool is_shed(const PlacedLayer& layer) {
   return layer.allocation.packets < layer.allocation.source_packets;
-}
-
-double lost_to_echoes(const Promise& promise, const Cases& cases) {
-  EchoExcess excess(promise.phones);
-  double sum = 0;
-  for (std::size_t index = 0; index < cases.size() && excess.has_fading(); ++index)
-    sum += cases.weights[index] * excess.of(cases.slots, cases.needed(index).layers);
-  return sum;
 }
 
 // A phone has a start of its own in each event's trace, and all may be the worst. So those events
@@ -46,8 +37,7 @@ class PlacedRun {
     const std::vector<double> lost = lost_anyway(promise);
     Cases cases = cases_of(promise, lost);
     put_in_order(cases, claim);
-    const double of_echoes = lost_to_echoes(promise, cases);
-    double known = of_echoes;
+    double known = 0;
     for (std::size_t index = 0; index < lost.size(); ++index)
       known += run_.classes()[index].share * lost[index];
     inquiry.limit = claim.allowed - known;
@@ -56,7 +46,7 @@ class PlacedRun {
     Finding found = claim.is_only_screened ? certify_as_given(cases, promise.phones, inquiry)
                     : promise.is_mean      ? certify_mean(cases, promise.phones, inquiry)
                                       : certify_worst(cases, promise.phones.front().phone, inquiry);
-    if (of_echoes > 0) found.certainty = std::max(found.certainty, Certainty::kBound);
+
     // Headers in the other modes were not counted.
     for (std::size_t index = 0; index < cases.size() && found.certainty == Certainty::kExact;
          ++index) {

@@ -5,7 +5,6 @@
 #include <map>
 #include <numeric>
 
-#include "core/planner/channels/seat/echo_excess.h"
 #include "core/planner/made_once.h"
 #include "core/planner/probability/chance.h"
 
@@ -225,24 +224,6 @@ class Demands {
 
 }  // namespace
 
-double lost_to_echoes(const Scenario& scenario, const PlannedRun& run,
-                      std::span<const SizeClass> met, const Group& group) {
-  constexpr std::size_t kPicks = 64;
-  EchoExcess excess(judged_phones(group));
-  if (!excess.has_fading()) return 0;
-  const Ladder ladder = scenario.ladder_of(group);
-  const std::size_t end = ladder.in_plan(group.target_layer);
-  const std::size_t first = ladder.first_needed_for(group.target_layer);
-  double sum = 0;
-  double all = kLeastChance;
-  for (const PlacedPick& pick : run.weighed_by(met).placed_picks(kPicks)) {
-    sum +=
-        pick.weight * excess.of(run.block().slots, pick.segment->needed_in(first, end, group.loss));
-    all += pick.weight;
-  }
-  return sum / all;
-}
-
 double share_on_target(const PlannedRun& run, std::span<const SizeClass> met, const Group& group,
                        const Precision& precision) {
   if (group.target_layer == 0) return 1;
@@ -265,10 +246,10 @@ double share_on_target(const PlannedRun& run, std::span<const SizeClass> met, co
 bool reaches_promise(const Scenario& scenario, const PlannedRun& run,
                      std::span<const SizeClass> met, const Group& group) {
   if (group.target_layer == 0) return true;
-  const double wanted = scenario.promise + lost_to_echoes(scenario, run, met, group);
+
   Precision precision = Precision::for_groups_of(scenario, 4);
-  precision.decides = wanted;
-  return share_on_target(run, met, group, precision) >= wanted;
+  precision.decides = scenario.promise;
+  return share_on_target(run, met, group, precision) >= scenario.promise;
 }
 
 }  // namespace layercast::inline planner

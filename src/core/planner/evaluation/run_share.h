@@ -22,11 +22,7 @@ namespace layercast::inline planner {
 double share_on_target(const PlannedRun& run, std::span<const SizeClass> met, const Group& group,
                        const Precision& precision);
 
-// How much lower that share may be under true fading: see echo_excess.h.
-double lost_to_echoes(const Scenario& scenario, const PlannedRun& run,
-                      std::span<const SizeClass> met, const Group& group);
-
-// Whether the share is at least the scenario's promise, with what echoes cost.
+// Whether the share is at least the scenario's promise.
 bool reaches_promise(const Scenario& scenario, const PlannedRun& run,
                      std::span<const SizeClass> met, const Group& group);
 

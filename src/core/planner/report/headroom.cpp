@@ -7,7 +7,6 @@
 
 #include "core/base/parallel.h"
 #include "core/planner/channels/phone_sets.h"
-#include "core/planner/channels/seat/echo_excess.h"
 #include "core/planner/channels/variations.h"
 #include "core/planner/evaluation/run_share.h"
 #include "core/planner/probability/chance.h"
@@ -25,8 +24,7 @@ bool is_one_of_many(const Scenario& scenario) {
 bool keeps_promise(const Scenario& scenario, const Broadcast& broadcast, const Group& group) {
   const LossModel& model = group.loss;
   const std::span<const PlacedLayer> needed = broadcast.needed_for(group.target_layer, model);
-  const double wanted =
-      scenario.promise + EchoExcess(judged_phones(group)).of(broadcast.slots, needed);
+  const double wanted = scenario.promise;
   const auto precision_for = [&](std::size_t batches) {
     Precision precision = Precision::for_groups_of(scenario, batches);
     precision.decides = wanted;

@@ -207,11 +207,8 @@ Prediction predict(const Scenario& scenario, const PlannedRun& run,
       its.worst_success = means.mean_success;
       its.worst_certainty = means.mean_certainty;
     }
-    const double of_echoes = lost_to_echoes(scenario, met.run(), met.run().classes(), group);
-    its.mean_success =
-        std::max(means.mean_success - of_echoes, has_floor ? its.worst_success : 0.0);
-    its.mean_certainty =
-        std::max(means.mean_certainty, of_echoes > 0 ? Certainty::kBound : Certainty::kExact);
+    its.mean_success = std::max(means.mean_success, has_floor ? its.worst_success : 0.0);
+    its.mean_certainty = means.mean_certainty;
     add_risk(scenario, met.run(), group, its);
   });
   const std::vector<double> shares = shares_of_crowd(scenario, attendance);

@@ -8,8 +8,6 @@
 #include "core/base/parallel.h"
 #include "core/coding/codes/rank_odds.h"
 #include "core/planner/channels/chain/recursion.h"
-#include "core/planner/channels/seat/echo_excess.h"
-#include "core/planner/channels/seat/seat_losses.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/sampling/path_set.h"
 #include "core/scenario/limits.h"
@@ -62,17 +60,6 @@ std::vector<double> sampled_counts(const UsedSlots& slots, const Lane& lane, std
   return counts;
 }
 
-// The same under all but the seat's link. Empty where the recursion is quick enough.
-std::vector<double> sampled_without_radio(const UsedSlots& slots, Lane lane, std::uint8_t mode) {
-  constexpr std::uint32_t kMostCounted = 16'384;
-  if (slots.size() <= kMostCounted) return {};
-  LossModel others = *lane.phone.loss;
-  others.radio.reset();
-  lane.phone.loss = &others;
-  if (PhoneChannel(lane.phone, mode).is_memoryless()) return {};
-  return sampled_counts(slots, lane, mode);
-}
-
 // `fewer` has the chance of hearing fewer than each count, up to N + 1.
 double failure_of(const RandomCode& code, std::uint32_t sources, std::span<const double> fewer) {
   const std::uint32_t packets = fewer.size() - 2;
@@ -98,14 +85,11 @@ double failure_of(const RandomCode& code, std::uint32_t sources, std::span<const
   return failure;
 }
 
-// For each K from 1 to N + 2, from the chance of each count and EchoExcess::by_count().
-std::vector<float> log_hazards_of(const RandomCode& code, std::vector<double> fewer,
-                                  std::span<const double> excess) {
+// For each K from 1 to N + 2, from the chance of each count.
+std::vector<float> log_hazards_of(const RandomCode& code, std::vector<double> fewer) {
   const std::size_t packets = fewer.size() - 1;
   fewer.push_back(0);
   std::exclusive_scan(fewer.begin(), fewer.end(), fewer.begin(), 0.0);
-  for (std::size_t heard = 0; heard < excess.size(); ++heard)
-    fewer[heard + 1] = std::clamp(fewer[heard + 1] + excess[heard], fewer[heard], fewer.back());
   std::vector<float> found;
   found.reserve(packets + 2);
   double before = -1;
@@ -183,13 +167,8 @@ OddsTable::Column OddsTable::work_out(std::size_t layer, std::uint8_t mode,
     const Lane& lane = lanes_[index];
     if (layer < lane.first || layer >= lane.end) return;
     std::vector<double> counts = exact_counts({lane.phone, mode}, slots);
-    if (counts.empty()) counts = counts_over_drift(slots, lane.phone, mode);
     if (counts.empty()) counts = sampled_counts(slots, lane, mode);
-    EchoExcess echoes(std::array{WeightedPhone{lane.phone}});
-    std::span<const double> excess;
-    if (echoes.has_fading())
-      excess = echoes.by_count(slots, mode, sampled_without_radio(slots, lane, mode));
-    by_lane[index] = log_hazards_of(problem_.plain_code(layer), std::move(counts), excess);
+    by_lane[index] = log_hazards_of(problem_.plain_code(layer), std::move(counts));
   });
   Column column((packets + 2) * quads(), Quad{} + kNeverFails);
   for (std::size_t index = 0; index < lanes_.size(); ++index) {

@@ -49,7 +49,8 @@ std::optional<Carrier> read_carrier(const Setting& table) {
     const double subframes = read_subframes(table);
     return Carrier{.slots_per_s = 1000 * subframes / kLteFrameMs,
                    .mhz = read_lte_mhz(table) * subframes / kLteFrameMs,
-                   .is_standard = true};
+                   .is_standard = true,
+                   .band_mhz = 0.9 * read_lte_mhz(table)};
   }
   for (const std::string_view key : {"subframes", "mcs", "margin_db"}) {
     if (table[key]) table[key].refuse("needs standard beside it");
@@ -69,7 +70,8 @@ void read_standard_modes(const Setting& document, Scenario& scenario) {
   for (const Setting& item : carrier["mcs"].list(kMaxModes)) {
     const std::uint32_t mcs = item.whole(0, kMaxLteMcs);
     Mode mode{.name = "mcs-" + std::to_string(mcs),
-              .packet_bytes = payload_of_block(item, lte_block_bytes(mhz, mcs), document)};
+              .packet_bytes = payload_of_block(item, lte_block_bytes(mhz, mcs), document),
+              .code_rate = lte_code_rate(mhz, mcs)};
     if (std::ranges::count(scenario.modes, mode.name, &Mode::name) > 0) {
       item.refuse("repeats MCS " + std::to_string(mcs));
     }

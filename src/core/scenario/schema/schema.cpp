@@ -31,12 +31,13 @@ void read_modes(const Setting& document, Scenario& scenario) {
     document["packet_bytes"].refuse("conflicts with [[mode]], where each mode gives its own");
   }
   for (const Setting& table : document["mode"].list(kMaxModes)) {
-    table.allow_only({"name", "packet_bytes", "block_bytes", "sinr_db"});
+    table.allow_only({"name", "packet_bytes", "block_bytes", "sinr_db", "code_rate"});
     Mode mode{read_item_name(table["name"]), read_payload(table, document)};
     if (std::ranges::find(scenario.modes, mode.name, &Mode::name) != scenario.modes.end()) {
       table["name"].refuse("an earlier mode has this name too");
     }
     if (table["sinr_db"]) mode.sinr_db = table["sinr_db"].number(kSinrDb);
+    if (table["code_rate"]) mode.code_rate = table["code_rate"].number({0.01, 0.99});
     scenario.modes.push_back(std::move(mode));
   }
   scenario.packet_bytes = std::ranges::max(scenario.modes, {}, &Mode::packet_bytes).packet_bytes;

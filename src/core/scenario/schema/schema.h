@@ -80,8 +80,9 @@ LossModel read_channel(const Setting& table, std::vector<std::string_view> other
                        const Scenario& scenario, Attachments& attachments);
 std::optional<SharedFades> read_shared_fades(const Setting& table);
 // Only a group has these keys.
-inline constexpr std::array<std::string_view, 4> kRadioKeys{"sinr_db", "fading", "drift_db",
-                                                            "drift_s"};
+inline constexpr std::array<std::string_view, 7> kRadioKeys{
+    "sinr_db", "fading", "drift_db", "drift_s", "antennas", "antenna_correlation", "sinr_of"};
+inline constexpr std::array<std::string_view, 2> kSinrOfNames{"phone", "antenna"};
 std::optional<RadioLink> read_radio_link(const Setting& table, const Scenario& scenario,
                                          Attachments& attachments);
 VideoPlayer read_player(const Setting& table, const Video& video);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "core/channel/radio/propagation.h"
 #include "core/channel/radio/seat_link.h"
 #include "core/scenario/load_fixture.h"
 #include "core/scenario/lte_broadcast.h"
@@ -110,6 +111,40 @@ TEST_F(Load, ARunStoresItsRadioLinksAndWhatWasAssumedOfThem) {
     EXPECT_EQ(mean_loss(in_mode(stored.scenario.groups[0].loss, 1), 0.5), loss);
     EXPECT_EQ(mean_loss(in_mode(as_assumed(stored.scenario).groups[0].loss, 1), 0.5), loss);
   }
+}
+
+const std::string kLteSeat = "carrier = { standard = 'lte-broadcast', mhz = 5, mcs = [4, 9] }\n" +
+                             kStart +
+                             "sinr_db = 10\nfading = { doppler_hz = 2, profile = 'tdl-c300' }\n";
+
+double loss_in_mode(const Scenario& scenario, std::size_t mode) {
+  return mean_loss(in_mode(scenario.groups[0].loss, mode), 0.5);
+}
+
+TEST_F(Load, ARunStoresItsAntennasAndItsProfile) {
+  const RunSettings settings{
+      .scenario = load(kLteSeat + "antennas = 3\nantenna_correlation = 0.5").scenario};
+  const RunSettings stored = parse_run_settings(serialize(settings));
+  EXPECT_EQ(serialize(stored), serialize(settings));
+  const Propagation& propagation = *stored.scenario.groups[0].loss.radio->propagation;
+  EXPECT_EQ(propagation.fading(), (Fading{2, 0, DelayProfile::kTdlC300, 4.5}));
+  EXPECT_EQ(propagation.antennas(), (Antennas{3, 0.5}));
+  EXPECT_FALSE(propagation.has_chain());
+  EXPECT_EQ(loss_in_mode(stored.scenario, 1), loss_in_mode(settings.scenario, 1));
+}
+
+TEST_F(Load, TheSinrOfEachAntennaGainsByTheirNumber) {
+  const Scenario each = load(kLteSeat + "antennas = 2\nsinr_of = 'antenna'").scenario;
+  const Scenario both = load(kLteSeat + "antennas = 2", {"group.*.sinr_db=13.0103"}).scenario;
+  EXPECT_NEAR(loss_in_mode(each, 1) / loss_in_mode(both, 1), 1, 0.001);
+}
+
+TEST_F(Load, FadingRefusesWhatItCannotServe) {
+  EXPECT_THAT(refusal(kLteSeat + "antennas = 5"), HasSubstr("antennas"));
+  EXPECT_THAT(refusal("plan_for = 0.999999\n" + kLteSeat), HasSubstr("up to 0.99999"));
+  EXPECT_THAT(refusal(venue("loss = 0.1\nantennas = 2")), HasSubstr("needs sinr_db"));
+  EXPECT_THAT(refusal(venue("sinr_db = 9\nfading = { doppler_hz = 2, profile = 'tdl-a30' }")),
+              HasSubstr("needs its code_rate"));
 }
 
 }  // namespace

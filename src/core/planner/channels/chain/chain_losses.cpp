@@ -51,6 +51,9 @@ void ChainLosses::describe(const PhoneModel& phone, std::uint8_t mode, PhoneChan
   channel.chains = {
       meets_trace(phone, mode) ? std::nullopt : chain_of(model.process, phone.placement),
       shared_chain(model.group_fades), shared_chain(model.cell_fades)};
+  // Beside a seat there is mostly none of its own, which would take as long to draw.
+  if (auto& own = channel.chains.front(); own && own->bad_share == 0 && own->loss_good == 0)
+    own.reset();
   channel.independent_loss =
       (mode < model.modes.size() ? model.modes[mode].extra : model.extra).at(phone.placement);
 }

@@ -16,8 +16,7 @@ class ChainLosses : public LossKind {
   void draw(BatchKeys& keys, PathBatch& batch) override;
 
  private:
-  // The phone's own, its group's and the cell's.
-  static constexpr std::size_t kChains = 3;
+  static constexpr std::size_t kChains = PhoneChannel::kChains;
 
   void lean(const PhoneChannel& channel, const UsedSlots& slots, double rarity);
   float weight_for(std::int32_t lost);

@@ -36,12 +36,11 @@ Estimate sampled(const LossModel& model, double rarity, std::size_t batches) {
 }
 
 // Where no block meets two spells.
-double by_recursion(LossModel model, double margin_db, std::optional<Fading> fading,
-                    SlowDrift drift) {
+double by_recursion(LossModel model, double margin_db, SlowDrift drift) {
   double failure = 0;
   double all = 0;
   for (int step = -SlowDrift::kMostSteps; step <= SlowDrift::kMostSteps; ++step) {
-    model.radio = link_with({margin_db + drift.offset_db(step)}, fading);
+    model.radio = link_with({margin_db + drift.offset_db(step)}, std::nullopt);
     const std::vector<double> counts = exact_counts(PhoneChannel({&model}, 0), block());
     const double weight = std::exp(-std::pow(drift.offset_db(step) / drift.deviation_db, 2) / 2);
     failure += weight * std::accumulate(counts.begin(), counts.begin() + kSources, 0.0);
@@ -53,15 +52,13 @@ double by_recursion(LossModel model, double margin_db, std::optional<Fading> fad
 // S342. So few plain paths would see about five failures.
 TEST(LeaningDrift, FindsRareFailuresAsOftenAsTheRecursion) {
   constexpr SlowDrift kDrift{4, 1e9};
-  for (const auto& [margin_db, fading] :
-       {std::pair{15.0, std::optional<Fading>()}, std::pair{16.0, std::optional(Fading{10})}}) {
-    for (LossModel model : {LossModel(), LossModel{TimedBursts{{0.05, 0.05}, 20}}}) {
-      const double exact = by_recursion(model, margin_db, fading, kDrift);
-      model.radio = link_with({margin_db}, fading, kDrift);
-      const Estimate found = sampled(model, 1e-4, 100);
-      EXPECT_NEAR(found.mean, exact, 4 * std::sqrt(found.variance));
-      EXPECT_LT(std::sqrt(found.variance), 0.1 * exact);
-    }
+  constexpr double kMarginDb = 15;
+  for (LossModel model : {LossModel(), LossModel{TimedBursts{{0.05, 0.05}, 20}}}) {
+    const double exact = by_recursion(model, kMarginDb, kDrift);
+    model.radio = link_with({kMarginDb}, std::nullopt, kDrift);
+    const Estimate found = sampled(model, 1e-4, 100);
+    EXPECT_NEAR(found.mean, exact, 4 * std::sqrt(found.variance));
+    EXPECT_LT(std::sqrt(found.variance), 0.1 * exact);
   }
 }
 

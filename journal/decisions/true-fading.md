@@ -1,0 +1,107 @@
+# True fading in place of the chain
+
+## The problem
+
+A seat's fading was a two-state chain, matched to Rice's share and rate of fades on one flat antenna. Two corrections, for
+[echoes and even fades](doppler-echoes.md), and a cap of 10 Hz patched its errors. We held it against exact Gaussian paths with effective
+SINR mapping (EESM), on the stadium's worst covered seat:
+
+- On flat fading it was safe, and asked 3 to 42% too much. It refused one case that fits.
+- For two antennas under TDL-B100 it asked 1.2 to 5.3 times too much.
+- For one antenna at 10 Hz, a plan for 0.5% failed 4.5%, 41% and 75% of its blocks under TDL-A30, B100 and C300 (Y17). That hangs on EESM's
+  beta: the 41% runs from 1% to 88% as beta goes from 1 to 0.36 thresholds.
+- V231, V232 and V234 had the same root.
+
+## The process
+
+One loop of Clarke's field has 2^19 points, 12 to a Doppler period. A branch adds two reads of it at the phone's own offsets, and the field
+runs straight between points. So the summed power is a parabola along each stretch, and a slot costs three products whatever the branches.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| A tape | A sum of sinusoids | Exact correlations over a block take about three waves for each Doppler period, which is 600 at 100 Hz |
+| Two reads | One | In the prototype, failure rates varied by 16 to 57% between tapes of 2^18 points with one read, and by 3 to 8% with two |
+| One tape for every seed | A fresh one for each certificate | The planner then samples the very law that the phones meet, and plans stay free of the seed. Its bias against the Gaussian law is in the comparison below |
+| A straight field | The prototype's eight taps on the power | Four taps err by about 0.003 of the mean power, which is a third of a level at −20 dB. The line keeps every fade's law, and its variance ripples by 1.7% |
+| A fraction of a point for each phone | Slots on one grid | Otherwise slots in step with the grid all meet one side of that ripple |
+| A fresh dither for each slot | A window of a shuffled table | A table has only a few dozen independent windows |
+
+Phones and planner call one function, for 1 path or for 64. A second copy of the tape is stored with a stride of 65, so 64 neighbours lie
+far apart in time, and the loop over them is plain vector code. We dropped the prototype's random phases, since random offsets give as much.
+
+Outage and the rate of fades are within 3% of Rice's forms for 1 to 4 branches, k of 0 and 10, and levels down to −20 dB. The power's
+autocorrelation is within 0.02. The dither ends at a BLER of 1.2e-4, about 1.1 dB above the middle of the curve.
+
+## Delay profiles
+
+At most four flat branches stand in for a profile. Their number and Rice factor follow from the band's correlations. Each mode's level
+comes from matching quantiles of 32,768 draws of the band under EESM to those of the branches. Thresholds are raised by 1.5%, or 0.06 dB,
+for the errors of both. That figure was a first guess, and was not tuned.
+
+## The planner
+
+Fading is one class behind [the interface](channel-interface.md), and gives only paths. We expected to need importance sampling. On paper each kind gained
+ten times at most at 0.5%, for a dearer path, so we made plain paths cheap instead. None of these was built:
+
+| Estimator | Why not |
+|---|---|
+| Tilt the offsets towards quiet stretches of the tape | With two reads, half of the tilt goes into their difference, and the weights' variance grows without bound |
+| Exact low-rank paths, with their scale integrated out | It gained 15 to 94 times for rare failures in the study, but only without a line of sight, and needs a second sampler |
+| Draw many paths roughly, and keep the bad ones | A rough path costs a fifth of a whole one |
+| One path for all modes and seats, by its K-th strongest slot | It does not fit paths as bits, on which every other kind of loss is laid |
+
+These are single runs of `plan examples/lte-stadium.toml` on a busy machine, where the chain took 2.6 s of CPU. It takes 2.1 s on a quiet one.
+
+| Step | CPU seconds | Smallest budget |
+|---|---|---|
+| The prototype, on a quiet machine | 26 | |
+| 16 paths at a time, with no chain drawn for a loss of 0, which had taken 18% | 12.7 | 241 |
+| 64 at a time. We had hoped for twice the speed, but the products themselves dominate | 10.9 | 242 |
+| Predictions draw at most 32 batches for each seat, and certificates stop at a margin of 14% for 10%. These two were not timed apart | 7.0 | 243 |
+
+| Stadium | MHz with the chain | MHz now | The study's reference | CPU seconds |
+|---|---|---|---|---|
+| Flat, one antenna | 2.53 | 2.43 | 2.39 | 7.0 |
+| The same at `plan_for = 0.9999` | | 3.88 | | 40 |
+| The same with sizes that vary by 0.3 | | 3.13 | | 17 |
+| TDL-B100, two antennas | 2.53 | 1.35 | 1.35 | 5.0 |
+| The same at `plan_for = 0.9999` | | 1.45 | | 24 |
+| The same at 100 Hz | 1.23 | 0.96 | 0.94 | 24 |
+
+All keep their upper layers. A `plan_for` above 0.99999 is refused under fading, since its certificate would need more than 16 million paths.
+
+## Against a reference
+
+`Audit/TrueFading` plans a layer of 38 packets on a generated link, from 0.3 to 200 Hz, with 1 to 4 antennas, their correlation, every profile,
+k of 0, 3 or 10, and code rates from 0.3 to 0.85. A reference that shares no code with the product then judges that budget.
+`LAYERCAST_SEEDS=100` asks for 100 links, of which 91 ended in the time that we had.
+
+- At most 0.52% of the blocks failed where 0.5% was certified, with a sampling error of 0.02 points.
+- In 87 links the budget was within 5% of the least that the reference allows, or 10% below 1 Hz.
+- The other four have Rayleigh fading of 2 to 6 Hz under B100 or C300, one or two antennas, and a code rate above 0.65. With 5% fewer slots they
+  still fail only 0.24 to 0.45%. A likely cause is that such a code follows the worst subband, which changes faster than the band's mean power.
+  The branches have only the mean's memory.
+
+## Tests that were wrong
+
+Cases V110, V111 and S430 took 6,000 blocks for the truth, and so 1.10% for 0.88%. The chain's allowance had hidden that. They now take 200,000
+exact paths, with the same limits. V110 needs a link that truly breaks the promise, so its margin fell from 3 to 2.7 dB. Case T814 left the BLER
+curve out of a seat that hears one packet in 40,000, which moves its figure by 12%.
+
+## What is left
+
+1. **Speed.** The aims were 5 s, and 20 s at 0.9999. At 0.9999 certificates take 82% of the time. With fixed bearers one promised layer is
+   searched four times in the same mode: with free modes, on the leanest bearers, on the budget's, and as the best single mode. They differ only
+   because the first tables' budget counts layers that nobody is promised. Leave those out, and one search can serve all four. That would also
+   keep sampling from making the best single mode seem a slot or two better than the plan.
+2. **A standard carrier with no profile is still planned as flat,** so Y17 needs the user to name one. `promises_of` can give each profile a
+   promise of its own, whose phone owns its model. The smallest budget then does not depend on which profile the phones meet, and the prices say
+   which needs most. Make the other profiles' levels only when the planner asks, since a receiver needs just one.
+3. **A receiver's start.** Each process makes the tape, and a profile's levels for each mode, when it reads the scenario. Those levels took 0.3 s
+   for four modes. Store them with the run, count the tape's 2 MB in sizing, and check that a restarted receiver still resumes in two segments.
+4. **Checks.** The unit tests of the channel and the planner, the guide, stored runs and the cases with fading pass. These have not run: the
+   `Motley` audits, the sanitizers, the comparison with aarch64, clang-tidy, any test in real time, and the fuzzers. Case T700 with `FADING=1` found
+   nothing in three seeds, of which one took five minutes. A phone's cost has not been timed apart from planning. No stored run with
+   true fading is among the fixtures yet, and V231, V232 and V234 are still on the lists of open bugs.
+5. Case Z600 passes, but only because the base now leaves 115 slots for 66. Its cause is still there.
+6. The four cautious links above, V233 and V235, and the carriers' tables.

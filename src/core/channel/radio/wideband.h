@@ -1,0 +1,22 @@
+// A delay profile makes parts of the band fade apart. At most four flat branches stand in for it.
+//
+// Their number and Rice factor give the band's power the same memory in time. Each mode's level is
+// then set so that they lose as many slots as exponential effective SINR mapping (EESM) does. A
+// code with little parity cannot bridge notches in the band, so that depends on the mode's rate.
+#pragma once
+
+#include <vector>
+
+#include "core/channel/radio/fading_process.h"
+
+namespace layercast::inline channel {
+
+// For any profile. A flat one needs no stand-in, and gets the antennas themselves.
+FadingProcess process_of(const Fading& fading, const Antennas& antennas);
+
+// For independent draws of the whole band, in rising order: the highest threshold, as a share of
+// the mean power, that a mode of this code rate could have and still decode.
+std::vector<float> effective_powers(const Fading& fading, const Antennas& antennas,
+                                    double code_rate, std::size_t count);
+
+}  // namespace layercast::inline channel
