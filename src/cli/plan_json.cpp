@@ -136,6 +136,14 @@ void print_plan_json(const PlanReport& report) {
     json["groups"][index].update({{"headroom", headroom_json(report.headrooms[index])},
                                   {"shed", shedding_json(report.peaks.shed[index])},
                                   {"traces", trace_sources(scenario.groups[index].loss)}});
+    json["groups"][index].update(profile_json(scenario.groups[index].loss));
+  }
+  json["if_named"] = Json::array();
+  for (const NamedRadio& named : report.if_named) {
+    json["if_named"].push_back({{"profile", name_of(named.profile)},
+                                {"antennas", named.adds_an_antenna ? Json(2) : Json()},
+                                {"min_budget", or_null(named.slots)},
+                                {"mhz", or_null(scenario.mhz(named.slots))}});
   }
   json["cap"] = report.cap ? Json(cap_document(*report.cap)) : Json();
   json["trimmed"] = trimmed_json(scenario);

@@ -58,6 +58,7 @@ bool print_plan(const Planner& planner, const ScenarioRequest& request,
       [&] { report.video_headroom = video_headroom(planner); },
       [&] { report.seat_shares = seat_shares(planner); }, [&] { report.peaks = peaks_of(planner); },
       [&] { report.single_mode = best_single_mode(planner); },
+      [&] { report.if_named = budgets_if_named(planner, assessment); },
       [&] { report.sharing = sharing_of(planner); },
       [&] { report.cheaper = cheaper_decoding(planner, assessment); });
   report.shown = options.segment ? view_of(planner, *options.segment) : assessment.limiting;

@@ -47,6 +47,7 @@ struct PlanReport {
   std::vector<double> seat_shares;
   std::optional<CheaperDecoding> cheaper;
   std::optional<SingleMode> single_mode;
+  std::vector<NamedRadio> if_named;
   // Only if the budget, or the user's own packets, are too few.
   std::optional<Alternatives> alternatives;
   LargerCarrier larger;

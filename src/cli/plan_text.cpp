@@ -309,6 +309,28 @@ void print_layers(const PlanReport& report) {
   }
 }
 
+void print_open_profiles(const PlanReport& report) {
+  if (report.if_named.empty()) return;
+  const Scenario assumed = as_assumed(report.scenario);
+  const bool offers_antennas = report.if_named.back().adds_an_antenna;
+  fmt::print(
+      "Assumed: any delay profile, and {}. Bitrates and seats are for the profile that needs most: {}.\n"
+      "If you name {}, the smallest budget is about:\n",
+      offers_antennas ? "by default one antenna" : "the antennas given", profiles_met(assumed),
+      offers_antennas ? "them" : "it");
+  std::vector<Row> rows{{"fading.profile", "Slots", "MHz"}};
+  if (offers_antennas) rows.back().insert(rows.back().end(), {"With antennas = 2", "MHz"});
+  for (const std::string_view profile : kProfileNames) {
+    Row& row = rows.emplace_back(Row{std::string(profile)});
+    for (const NamedRadio& named : report.if_named) {
+      if (name_of(named.profile) != profile) continue;
+      row.insert(row.end(), {named.slots ? with_commas(*named.slots) : "none", mhz_text(assumed.mhz(named.slots))});
+    }
+  }
+  print_table(rows);
+  fmt::print("\n");
+}
+
 // Why the risk is not down to what the planner aims at.
 void print_risk_notes(const Scenario& scenario, const Prediction& prediction) {
   std::vector<std::string> short_traces;
@@ -526,6 +548,7 @@ void print_plan_text(const PlanReport& report) {
   fmt::print("\n");
   print_broadcast(report);
   fmt::print("\n");
+  print_open_profiles(report);
   if (report.sizes_vary && !assessment.limiting_group.empty()) print_peaks(report);
   if (report.sizes_vary) fmt::print("Over the whole run:\n");
   if (assessment.with_bursts)

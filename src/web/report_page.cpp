@@ -130,6 +130,7 @@ Json ReportData::of(const Verdict& verdict) {
     data["groups"][index]["bands"] = bands_json(scenario, verdict.totals.groups[index]);
     data["groups"][index]["place"] = scenario.groups[index].place_name();
     data["groups"][index]["has_sinr"] = scenario.groups[index].loss.radio.has_value();
+    data["groups"][index].update(profile_json(scenario.groups[index].loss));
     data["groups"][index]["corrupted"] = verdict.totals.groups[index].judged.misses.corrupted;
     if (plan) data["groups"][index].update(predictions_[index]);
   }

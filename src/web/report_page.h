@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "core/planner/made_once.h"
+#include "core/base/made_once.h"
 #include "results/verdict/verdict.h"
 #include "web/report_predictions.h"
 

@@ -15,7 +15,7 @@ MANUAL = [ROOT / "README.md", *sorted(DOCS.rglob("*.md"))]
 # A run's stored settings have these keys, but no scenario may.
 ONLY_STORED = set(
     "assumed cap cell_fades independent place slots slots_per_packet "
-    "spread_edge thresholds_db".split()
+    "open_profile quantiles_db spread_edge thresholds_db".split()
 )
 
 

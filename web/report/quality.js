@@ -1,6 +1,14 @@
 // Bitrate against SINR or loss, as measured and as predicted.
 "use strict";
 
+/** @param {RunReport["groups"]} groups */
+function profilesMet(groups) {
+  const met = groups.filter((group) => group.profile_is_open)
+    .map(({ name, profile }) => `${profile} for ${name}`);
+  return met.length === 0 ? ""
+    : ` The plan is for any delay profile, and phones met the one that needs most: ${met.join(", ")}.`;
+}
+
 /** @param {RunReport} report @param {boolean} bySinr Which kind of group it draws. */
 function qualityCard(report, bySinr) {
   const ofKind = groupsByShare(report).filter((group) => group.has_sinr === bySinr);
@@ -30,6 +38,7 @@ function qualityCard(report, bySinr) {
     "Each marker is the mean bitrate that a tenth of a group got" +
       `${bySinr ? withinCoverage(report) : ""}.` +
       (series.some(({ line }) => line.length > 0) ? ` Lines predict it at any ${signal}.` : "") +
+      profilesMet([...shown]) +
       (runEvents(report).length > 0 ? " Events lower the markers, but not the lines." : "") +
       (series.length < ofKind.length ? ` Only the ${series.length} lowest groups.` : ""),
     chart(`Mean bitrate against mean ${signal}`, lineDrawing({

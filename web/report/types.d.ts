@@ -86,6 +86,8 @@ interface GroupResult extends Counts {
   shed: { segments: number; longest: number; ranges: SegmentRanges; also_lost: number };
   bands: Band[];
   has_sinr: boolean;
+  profile: string | null;
+  profile_is_open: boolean;
   curve?: (Signal & { mean_kbps: number })[];
   headroom?: Headroom;
 }

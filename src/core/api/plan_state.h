@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/planner/made_once.h"
+#include "core/base/made_once.h"
 #include "core/planner/report/assessment.h"
 #include "core/scenario/load.h"
 #include "layercast/plan.h"

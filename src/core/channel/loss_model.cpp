@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "core/base/random.h"
 #include "core/channel/radio/seat_link.h"
@@ -66,6 +67,27 @@ LossModel in_mode(const LossModel& model, std::size_t mode) {
     if (const auto& trace = model.modes[mode].trace) result.process = *trace;
   }
   return result;
+}
+
+std::vector<LossModel> under_each_profile(const LossModel& model) {
+  if (!model.radio || model.radio->open_profiles.empty()) return {model};
+  std::vector<LossModel> all;
+  RadioLink radio = *model.radio;
+  for (const auto& propagation : std::exchange(radio.open_profiles, {})) {
+    radio.propagation = propagation;
+    all.emplace_back(model).radio = radio;
+  }
+  return all;
+}
+
+LossModel as_met(LossModel model) {
+  if (model.radio) model.radio->open_profiles.clear();
+  return model;
+}
+
+std::optional<DelayProfile> profile_met(const LossModel& model) {
+  const std::optional<Fading> fading = model.radio ? model.radio->propagation->fading() : std::nullopt;
+  return fading ? std::optional(fading->profile) : std::nullopt;
 }
 
 std::vector<double> spot_edges(const LossModel& model) {

@@ -9,6 +9,7 @@
 
 #include "core/channel/loss_trace.h"
 #include "core/channel/radio/radio_link.h"
+#include "core/channel/radio/fading.h"
 
 namespace layercast::inline channel {
 
@@ -111,6 +112,17 @@ struct LossModel {
 
 // The channel that packets of one mode go through. It has no `modes` of its own.
 LossModel in_mode(const LossModel& model, std::size_t mode);
+
+// Whether its promises hold under more than the delay profile that its phones meet.
+inline bool has_open_profile(const LossModel& model) {
+  return model.radio && !model.radio->open_profiles.empty();
+}
+// The channels that its promises hold under, and the one of them that its phones meet. None has an
+// open profile.
+std::vector<LossModel> under_each_profile(const LossModel& model);
+LossModel as_met(LossModel model);
+// Nothing without fading.
+std::optional<DelayProfile> profile_met(const LossModel& model);
 
 // The placements at which the spot of any of the model's traces ends, rising to 1. Between two of
 // them, phones replay the same spots in every mode.

@@ -1,4 +1,5 @@
 #include "core/phone/crowd_channel.h"
+#include "core/channel/radio/propagation.h"
 
 #include <algorithm>
 #include <limits>
@@ -15,7 +16,11 @@ using Milliseconds = std::chrono::duration<double, std::milli>;
 }  // namespace
 
 CrowdChannel::CrowdChannel(const Scenario& scenario)
-    : scenario_(scenario), sampler_(scenario.timeline()), groups_(scenario.groups.size()) {}
+    : scenario_(scenario), sampler_(scenario.timeline()), groups_(scenario.groups.size()) {
+  for (const Group& group : scenario.groups) {
+    if (group.loss.radio) group.loss.radio->propagation->prepare();
+  }
+}
 
 void CrowdChannel::tune(std::uint32_t segment, std::span<const Slots> slots_by_mode) {
   slots_by_mode_ = slots_by_mode;

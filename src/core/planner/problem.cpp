@@ -63,13 +63,22 @@ std::vector<Promise> promises_of(const Scenario& scenario, Protect protect) {
     if (group.target_layer == 0) continue;
     const std::size_t first = scenario.ladder_of(group).first_needed_for(group.target_layer);
     const std::size_t end = scenario.target_in_plan(group);
-    if (protect == Protect::kGroup) {
-      promises.push_back({index, judged_phones(group), first, end, true, group.stream});
-      continue;
-    }
-    for (PhoneModel phone : worst_candidates(group, scenario.segments)) {
-      phone.sizes = sizes;
-      promises.push_back({index, {{phone}}, first, end, false, group.stream});
+    for (const LossModel& loss : under_each_profile(group.loss)) {
+      const auto its = std::make_shared<Group>(group);
+      its->loss = loss;
+      const auto add = [&](std::vector<WeightedPhone> phones) {
+        for (WeightedPhone& each : phones) each.phone.owner = {its, &its->loss};
+        promises.push_back(
+            {index, std::move(phones), first, end, protect == Protect::kGroup, group.stream});
+      };
+      if (protect == Protect::kGroup) {
+        add(judged_phones(*its));
+        continue;
+      }
+      for (PhoneModel phone : worst_candidates(*its, scenario.segments)) {
+        phone.sizes = sizes;
+        add({{phone}});
+      }
     }
   }
   return promises;

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "core/planner/channels/phone_sets.h"
-#include "core/planner/made_once.h"
+#include "core/base/made_once.h"
 #include "core/scenario/scenario.h"
 
 namespace layercast::inline planner {
@@ -51,7 +51,7 @@ using Attendance = std::function<double(const Group& group, std::uint32_t segmen
 // By the scenario's moves, and nobody outside these segments. It refers to the scenario.
 Attendance attendance_in(const Scenario& scenario, RangeSet segments);
 
-// By rising group.
+// By rising group. One with an open delay profile has promises under each.
 std::vector<Promise> promises_of(const Scenario& scenario, Protect protect);
 
 // Whether each layer must keep one mode, and those are yet to be chosen.

@@ -13,6 +13,7 @@
 #include "core/scenario/limits.h"
 #include "core/scenario/moves.h"
 #include "core/scenario/wording.h"
+#include "core/scenario/open_profile.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -93,6 +94,10 @@ void note_rows(const Scenario& scenario, std::size_t rows, std::vector<std::stri
 
 void add_notes(const Scenario& scenario, std::vector<std::string>& notes) {
   note_traces(scenario, notes);
+  if (const std::string met = profiles_met(scenario); !met.empty()) {
+    notes.push_back("without fading.profile, the promise holds under each of the four, and phones "
+                    "meet the one that needs most: " + met + ".");
+  }
   const double end_s = to_seconds(scenario.deadline_of(scenario.segments - 1));
   const auto note_late = [&](const auto& items, std::string_view noun) {
     const auto late =
@@ -197,6 +202,7 @@ LoadedScenario load_scenario(const ScenarioRequest& request) {
       assume_channels_of(root, document.root(), scenario, attachments);
     });
   }
+  meet_neediest_profiles(scenario);
   note_bitrates(document.root(), scenario, loaded.notes);
   if (scenario.name.empty() && is_name(request.file.stem())) scenario.name = request.file.stem();
   if (request.phones) scale_phones(scenario.groups, scenario.phones(), *request.phones);

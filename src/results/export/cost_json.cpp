@@ -36,4 +36,10 @@ nlohmann::ordered_json rivals_json(const Scenario& scenario, std::span<const Com
   return rows;
 }
 
+nlohmann::ordered_json profile_json(const LossModel& model) {
+  nlohmann::ordered_json json{{"profile", nullptr}, {"profile_is_open", has_open_profile(model)}};
+  if (const std::optional<DelayProfile> met = profile_met(model)) json["profile"] = name_of(*met);
+  return json;
+}
+
 }  // namespace layercast::inline results

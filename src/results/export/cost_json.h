@@ -21,4 +21,7 @@ nlohmann::ordered_json rivals_json(const Scenario& scenario, std::span<const Com
 // for its own length, and then has its frame and the time allowed after that.
 std::uint64_t viewer_delay_ms(const Scenario& scenario);
 
+// The delay profile that the phones meet, and whether the promise holds under the others too.
+nlohmann::ordered_json profile_json(const LossModel& model);
+
 }  // namespace layercast::inline results

@@ -85,6 +85,8 @@ Json predictions_json(const Planner& planner, const Assessment& found) {
                                {"predicted", of_target(groups[i].mean_success)},
                                {"shed_segments", shed[i].segments()},
                                {"shed_longest", shed[i].longest()}});
+    if (has_open_profile(scenario.groups[i].loss))
+      point["groups"].back()["profile"] = profile_json(scenario.groups[i].loss)["profile"];
   }
   return point;
 }

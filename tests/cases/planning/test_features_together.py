@@ -10,7 +10,7 @@ import random
 from cases.harness.claims import layercast, write_trace
 from cases.harness.tables import record, sum_up
 from cases.marks import case
-from cases.planning.scenarios import TWO_MODES, advice_for, event, group, move, scenario, sizes
+from cases.planning.scenarios import LTE, TWO_MODES, advice_for, event, group, move, scenario, sizes
 
 SEGMENTS = 40
 
@@ -27,15 +27,16 @@ def some_channel(draw):
     return draw.choice(kinds)
 
 
-def some_seats(draw):
-    profile = draw.choice(["flat", "tdl-a30", "tdl-b100", "tdl-c300"])
+def some_seats(draw, is_standard):
+    profiles = [{"profile": name} for name in ("flat", "tdl-a30", "tdl-b100", "tdl-c300")]
+    profile = draw.choice(profiles + (8 * [{}] if is_standard else []))
     worst = draw.uniform(10, 16)
     return {
         "sinr_db": [worst, worst + 8],
         "fading": {
             "doppler_hz": draw.choice([3, 20]),
             "rician_k": draw.choice([0, 5]),
-            "profile": profile,
+            **profile,
         },
         "antennas": draw.randint(1, 4),
         "antenna_correlation": draw.choice([0, 0.6]),
@@ -75,9 +76,12 @@ def some_keys(seed, more_bytes=0):
     ]
     if os.environ.get("FADING"):
         radios = {"sinr_db": 2, "code_rate": 0.35}, {"sinr_db": 7, "code_rate": 0.75}
-        keys["mode"] = [mode | radio for mode, radio in zip(TWO_MODES, radios)]
+        if draw.random() < 0.3:
+            keys["carrier"] = LTE | {"mcs": [4, 9]}
+        else:
+            keys["mode"] = [mode | radio for mode, radio in zip(TWO_MODES, radios)]
         keys["coding"] = {"bearers": draw.choice(["fixed", "free"])}
-        keys["group"] = [each | some_seats(draw) for each in keys["group"]]
+        keys["group"] = [each | some_seats(draw, "carrier" in keys) for each in keys["group"]]
     elif draw.random() < 0.4:
         keys |= {"mode": TWO_MODES, "coding": {"bearers": draw.choice(["fixed", "free"])}}
         events[0]["mode_loss"] = {"fast": draw.choice([0.1, 0.7])}

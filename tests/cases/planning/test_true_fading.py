@@ -117,7 +117,7 @@ def test_the_bound_holds_for_dense_packets_with_none_to_spare():
 def test_simulated_phones_meet_the_doppler_echoes():
     run = simulate(even_packets(link(10)), "--best-effort")
     missed, true = 1 - run["groups"][0]["share"], true_failure(10)
-    conclude(true <= missed + 0.004, f"{missed:.2%} fail, and {true:.2%} under true fading")
+    conclude(abs(true - missed) <= 0.002, f"{missed:.2%} fail, and {true:.2%} under true fading")
 
 
 @case("V232")

@@ -4,6 +4,7 @@
 #include <array>
 #include <compare>
 #include <string_view>
+#include <vector>
 
 namespace layercast::inline channel {
 
@@ -11,6 +12,10 @@ namespace layercast::inline channel {
 enum class DelayProfile { kFlat, kTdlA30, kTdlB100, kTdlC300 };
 inline constexpr std::array<std::string_view, 4> kProfileNames{"flat", "tdl-a30", "tdl-b100",
                                                                "tdl-c300"};
+
+constexpr std::string_view name_of(DelayProfile profile) {
+  return kProfileNames[static_cast<std::size_t>(profile)];
+}
 
 // A phone's antennas, which it combines by maximal ratio.
 struct Antennas {
@@ -35,5 +40,11 @@ struct Fading {
   // What a packet's subcarriers span.
   double band_mhz = 9;
 };
+
+// How the flat branches of wideband.h stand in for a profile, in dB from the mean power. The first
+// row has quantiles of their power. Each further row has the same quantiles of the highest threshold
+// that one mode could have and still decode.
+inline constexpr std::size_t kBandQuantiles = 29;
+using BandQuantiles = std::vector<std::array<double, kBandQuantiles>>;
 
 }  // namespace layercast::inline channel

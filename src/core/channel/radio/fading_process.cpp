@@ -56,17 +56,16 @@ std::vector<TapeTime> FadingProcess::times_of(double start_ms,
   return times;
 }
 
-std::vector<float> FadingProcess::sorted_sample(std::size_t count) const {
-  std::vector<float> sample;
-  sample.reserve(count);
+std::vector<float> FadingProcess::sample(std::size_t count) const {
+  std::vector<float> powers;
+  powers.reserve(count);
   const Random random(Stream::kRadioLink, {count});
-  while (sample.size() < count) {
-    const Random own = random.fork(sample.size());
+  while (powers.size() < count) {
+    const Random own = random.fork(powers.size());
     follow<1>(own, own.fork(0), std::array{TapeTime{0}},
-              [&](std::uint32_t /*slot*/, const auto& power_of) { sample.push_back(power_of(0)); });
+              [&](std::uint32_t /*slot*/, const auto& power_of) { powers.push_back(power_of(0)); });
   }
-  std::ranges::sort(sample);
-  return sample;
+  return powers;
 }
 
 }  // namespace layercast::inline channel

@@ -59,8 +59,8 @@ class FadingProcess {
   void follow(Random paths, Random errors, std::span<const TapeTime> times,
               const auto& visit) const;
 
-  // So many independent powers, dither included, in rising order.
-  std::vector<float> sorted_sample(std::size_t count) const;
+  // So many independent powers, dither included.
+  std::vector<float> sample(std::size_t count) const;
 
  private:
   static constexpr int kDitherBits = 12;

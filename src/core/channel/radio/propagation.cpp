@@ -6,11 +6,13 @@
 #include <map>
 #include <mutex>
 #include <numbers>
+#include <span>
 
 #include "core/base/portable_math.h"
 #include "core/channel/radio/fading_chain.h"
 #include "core/channel/radio/outage.h"
 #include "core/channel/radio/wideband.h"
+#include "core/base/error.h"
 
 namespace layercast::inline channel {
 namespace {
@@ -55,17 +57,11 @@ class GaussianSteps {
 class LevelMap {
  public:
   LevelMap() = default;
-  // From sorted samples. Beyond what they show, the ratio stays.
-  LevelMap(std::span<const float> effective, std::span<const float> stand_in) {
-    constexpr int kKnots = 14;
-    constexpr double kStep = 0.5;
-    for (int knot = -kKnots; knot <= kKnots; ++knot) {
-      const double share = 1 / (1 + portable_exp(-knot * kStep));
-      const auto quantile = [&](std::span<const float> sample) {
-        return sample[static_cast<std::size_t>(share * static_cast<double>(sample.size()))];
-      };
-      thresholds_.push_back(quantile(effective));
-      ratios_.push_back(quantile(stand_in) / thresholds_.back());
+  // Beyond these quantiles, the ratio stays.
+  LevelMap(std::span<const double> effective_db, std::span<const double> stand_in_db) {
+    for (std::size_t at = 0; at < effective_db.size(); ++at) {
+      thresholds_.push_back(from_db(effective_db[at]));
+      ratios_.push_back(from_db(stand_in_db[at] - effective_db[at]));
     }
   }
 
@@ -112,22 +108,42 @@ std::vector<double> over_drift(double deviation_db, const auto& loss_at) {
 }
 
 // Many groups have the same fading, whose samples take up to a tenth of a second.
-template <typename Key>
-auto made_once_for(const Key& key, const auto& make) {
+template <typename Value, typename Key>
+std::shared_ptr<Value> shared_by(const Key& key, const auto&... arguments) {
   static std::mutex mutex;
-  static std::map<Key, std::weak_ptr<typename decltype(make())::element_type>> known;
+  static std::map<Key, std::weak_ptr<Value>> known;
   const std::lock_guard lock(mutex);
   std::erase_if(known, [](const auto& entry) { return entry.second.expired(); });
-  auto value = known[key].lock();
-  if (!value) known[key] = value = make();
+  std::shared_ptr<Value> value = known[key].lock();
+  if (!value) known[key] = value = std::make_shared<Value>(arguments...);
   return value;
 }
 
 }  // namespace
 
-struct Propagation::InMode {
-  LevelMap levels;
-  std::vector<double> mean_losses;
+// Each has an entry for each mode under a delay profile, and else one for all.
+struct Propagation::Levels {
+  explicit Levels(BandQuantiles its) : quantiles(std::move(its)) {
+    for (std::size_t row = 1; row < quantiles.size(); ++row)
+      maps.emplace_back(quantiles[row], quantiles.front());
+    if (maps.empty()) maps.emplace_back();
+  }
+
+  double level_at(double margin_db, std::size_t mode) const {
+    constexpr double kFarDb = 200;
+    return maps[std::min(mode, maps.size() - 1)].level_for(
+        from_db(std::clamp(-margin_db - kToHalfDb, -kFarDb, kFarDb)));
+  }
+
+  BandQuantiles quantiles;
+  std::vector<LevelMap> maps;
+};
+
+struct Propagation::Tables {
+  explicit Tables(std::size_t modes) : mean_losses(modes) {}
+
+  MadeOnce<Levels> levels;
+  std::vector<MadeOnce<std::vector<double>>> mean_losses;
 };
 
 int SlowDrift::draw_step(Random& random) {
@@ -142,74 +158,84 @@ double unfaded_loss(double margin_db) {
 }
 
 Propagation::Propagation(std::optional<Fading> fading, SlowDrift drift, Antennas antennas,
-                         std::span<const double> code_rates)
-    : fading_(fading), drift_(drift), antennas_(antennas) {
-  constexpr std::size_t kPowers = 1 << 17;
-  constexpr std::size_t kBands = 1 << 15;
-  if (!fading && !drifts()) return;
-  process_ = std::make_shared<const FadingProcess>(fading ? process_of(*fading, antennas)
-                                                          : FadingProcess({}, 0, 1));
-  const bool is_wide = fading && fading->profile != DelayProfile::kFlat;
-  std::vector<float> powers;
-  for (std::size_t mode = 0; mode < (is_wide ? code_rates.size() : 1); ++mode) {
-    const double code_rate = is_wide ? code_rates[mode] : 0;
-    Fading at_any_speed = fading.value_or(Fading{.rician_k = HUGE_VAL});
-    at_any_speed.doppler_hz = 0;
-    const auto make = [&] {
-      InMode its;
-      if (is_wide) {
-        if (powers.empty()) powers = process_->sorted_sample(kPowers);
-        its.levels = {effective_powers(*fading, antennas, code_rate, kBands), powers};
-      }
-      // The dither is nearly Gaussian in dB too.
-      const double dither_db = fading ? process_->dither_db() : 0;
-      const double deviation_db =
-          std::sqrt(drift.deviation_db * drift.deviation_db + dither_db * dither_db);
-      its.mean_losses = over_drift(deviation_db, [&](double margin_db) {
-        if (!fading) return unfaded_loss(margin_db);
-        return outage(process_->branches(), its.levels.level_for(from_db(-margin_db - kToHalfDb)));
-      });
-      return std::make_shared<const InMode>(std::move(its));
-    };
-    modes_.push_back(
-        made_once_for(std::tuple(at_any_speed, antennas, code_rate, drift.deviation_db), make));
-  }
+                         std::vector<double> code_rates, const BandQuantiles& known)
+    : fading_(fading), drift_(drift), antennas_(antennas), code_rates_(std::move(code_rates)) {
+  if (!varies()) return;
+  ensure(!is_wide() || !code_rates_.empty());
+  Fading its = fading.value_or(Fading{.rician_k = HUGE_VAL});
+  process_ = shared_by<MadeOnce<FadingProcess>>(std::tuple(its, antennas));
+  its.doppler_hz = 0;
+  tables_ = shared_by<Tables>(std::tuple(its, antennas, code_rates_, drift.deviation_db, known),
+                              is_wide() ? code_rates_.size() : 1);
+  if (!known.empty()) tables_->levels.get([&] { return Levels(known); });
 }
 
 Propagation Propagation::with_chain(std::optional<Fading> fading, SlowDrift drift) {
   Propagation propagation(fading, drift);
   propagation.has_chain_ = true;
-  if (fading && propagation.drifts()) {
-    const auto loss_at = [&](double margin_db) {
-      return fading_chain(*fading, margin_db).bad_share;
-    };
-    propagation.modes_ = {std::make_shared<const InMode>(
-        InMode{.mean_losses = over_drift(drift.deviation_db, loss_at)})};
-  }
+  propagation.tables_ = std::make_shared<Tables>(1);
   return propagation;
 }
 
-const Propagation::InMode& Propagation::in_mode(std::size_t mode) const {
-  return *modes_[std::min(mode, modes_.size() - 1)];
+std::shared_ptr<const Propagation> Propagation::under(DelayProfile profile,
+                                                      const Antennas& antennas) const {
+  std::optional<Fading> fading = fading_;
+  if (fading) fading->profile = profile;
+  return std::make_shared<const Propagation>(fading, drift_, antennas, code_rates_);
 }
 
 double Propagation::gain_db() const {
   return antennas_.each_has_the_sinr ? 10 * portable_log(antennas_.count) / std::numbers::ln10 : 0;
 }
 
+const FadingProcess& Propagation::process() const {
+  return process_->get(
+      [&] { return fading_ ? process_of(*fading_, antennas_) : FadingProcess({}, 0, 1); });
+}
+
+const Propagation::Levels& Propagation::levels() const {
+  return tables_->levels.get([&] {
+    return Levels(fading_ && is_wide() ? channel::band_quantiles(*fading_, antennas_, code_rates_)
+                                       : BandQuantiles());
+  });
+}
+
+const BandQuantiles& Propagation::band_quantiles() const { return levels().quantiles; }
+
 float Propagation::level_at(double margin_db, std::size_t mode) const {
-  constexpr double kFarDb = 200;
-  return static_cast<float>(
-      in_mode(mode).levels.level_for(from_db(std::clamp(-margin_db - kToHalfDb, -kFarDb, kFarDb))));
+  return static_cast<float>(levels().level_at(margin_db, mode));
+}
+
+std::vector<double> Propagation::mean_losses(std::size_t mode) const {
+  if (!fading_) return over_drift(drift_.deviation_db, unfaded_loss);
+  if (has_chain_) {
+    return over_drift(drift_.deviation_db, [fading = *fading_](double margin_db) {
+      return fading_chain(fading, margin_db).bad_share;
+    });
+  }
+  // The dither is nearly Gaussian in dB too.
+  const double dither_db = process().dither_db();
+  return over_drift(
+      std::sqrt(drift_.deviation_db * drift_.deviation_db + dither_db * dither_db),
+      [&](double margin_db) { return outage(process().branches(), levels().level_at(margin_db, mode)); });
 }
 
 double Propagation::mean_loss_at(double margin_db, std::size_t mode) const {
-  if (!process_) return unfaded_loss(margin_db);
+  if (!varies()) return unfaded_loss(margin_db);
   if (has_chain_ && fading_ && !drifts()) return fading_chain(*fading_, margin_db).bad_share;
-  const std::vector<double>& losses = in_mode(mode).mean_losses;
+  mode = std::min(mode, tables_->mean_losses.size() - 1);
+  const std::vector<double>& losses =
+      tables_->mean_losses[mode].get([&] { return mean_losses(mode); });
   const double place = std::clamp(margin_db / kGridDb + kGridSteps, 0.0, 2.0 * kGridSteps);
   const std::size_t below = std::min(static_cast<std::size_t>(place), losses.size() - 2);
   return std::lerp(losses[below], losses[below + 1], place - static_cast<double>(below));
+}
+
+void Propagation::prepare() const {
+  if (!varies() || has_chain_) return;
+  clarke_tape<1>();
+  process();
+  levels();
 }
 
 }  // namespace layercast::inline channel

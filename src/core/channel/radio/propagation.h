@@ -4,11 +4,11 @@
 
 #include <memory>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "core/base/random.h"
 #include "core/channel/radio/fading.h"
+#include "core/base/made_once.h"
 
 namespace layercast::inline channel {
 
@@ -30,43 +30,57 @@ struct SlowDrift {
 // The BLER without fading: a logistic curve in dB.
 double unfaded_loss(double margin_db);
 
-// How the signal varies about a seat's mean.
+// How the signal varies about a seat's mean. What takes time is made when it is first needed.
+// Several threads may use it at once.
 class Propagation {
  public:
-  // A delay profile needs each mode's code rate.
+  // A delay profile needs each mode's code rate. `known` is empty, or what band_quantiles() gave.
   Propagation(std::optional<Fading> fading, SlowDrift drift, Antennas antennas = {},
-              std::span<const double> code_rates = {});
+              std::vector<double> code_rates = {}, const BandQuantiles& known = {});
+
   // Of a stored run whose phones met fading_chain.h. Its mean losses are the chain's.
   static Propagation with_chain(std::optional<Fading> fading, SlowDrift drift);
+
+  // The same fading and drift. It must have the code rates that the profile needs.
+  std::shared_ptr<const Propagation> under(DelayProfile profile, const Antennas& antennas) const;
 
   const std::optional<Fading>& fading() const { return fading_; }
   const SlowDrift& drift() const { return drift_; }
   const Antennas& antennas() const { return antennas_; }
   bool drifts() const { return drift_.deviation_db > 0; }
+  bool varies() const { return fading_ || drifts(); }
   bool has_chain() const { return has_chain_; }
   // What the antennas add to a seat's SINR.
   double gain_db() const;
 
-  // Null if the signal neither fades nor drifts.
-  const FadingProcess* process() const { return process_.get(); }
+  // These need a signal that varies.
+  const FadingProcess& process() const;
+  // Empty without a delay profile.
+  const BandQuantiles& band_quantiles() const;
   // A slot is lost where the process has less power than this.
   float level_at(double margin_db, std::size_t mode) const;
 
   // Over the fading and the drift. It is read from a table, and no promise rests on it.
   double mean_loss_at(double margin_db, std::size_t mode) const;
 
- private:
-  struct InMode;
+  // Makes all that a phone needs, so that its first segment does not wait for that.
+  void prepare() const;
 
-  const InMode& in_mode(std::size_t mode) const;
+ private:
+  struct Levels;
+  struct Tables;
+
+  bool is_wide() const { return fading_ && fading_->profile != DelayProfile::kFlat; }
+  const Levels& levels() const;
+  std::vector<double> mean_losses(std::size_t mode) const;
 
   std::optional<Fading> fading_;
   SlowDrift drift_;
   Antennas antennas_;
+  std::vector<double> code_rates_;
   bool has_chain_ = false;
-  std::shared_ptr<const FadingProcess> process_;
-  // One for all modes, unless there is a delay profile.
-  std::vector<std::shared_ptr<const InMode>> modes_;
+  std::shared_ptr<MadeOnce<FadingProcess>> process_;
+  std::shared_ptr<Tables> tables_;
 };
 
 }  // namespace layercast::inline channel

@@ -42,6 +42,10 @@ struct RadioLink {
   bool is_independent = false;
   // The mode that the first threshold is for.
   std::size_t first_mode = 0;
+  // Empty unless the scenario leaves the delay profile open. Then it has the signal under each, in
+  // the order of DelayProfile. Promises hold under all, and `propagation` is the one that phones
+  // meet.
+  std::vector<std::shared_ptr<const Propagation>> open_profiles;
 };
 
 }  // namespace layercast::inline channel

@@ -34,7 +34,7 @@ SeatLink::SeatLink(const RadioLink& link, double placement, std::size_t mode)
 RadioBlock::RadioBlock(const RadioLink& link, double start_ms, std::span<const double> slots_ms)
     : link_(&link), start_ms_(start_ms), slots_ms_(slots_ms) {
   if (link.propagation->has_chain() || SeatLink(link, 0, 0).is_memoryless()) return;
-  times_ = link.propagation->process()->times_of(start_ms, slots_ms);
+  times_ = link.propagation->process().times_of(start_ms, slots_ms);
   powers_.resize(std::size_t{words_for(slots_ms.size())} * kWordSlots);
 }
 
@@ -42,7 +42,7 @@ void RadioBlock::turn_to(const Random& random, double placement) {
   random_ = random;
   placement_ = placement;
   if (times_.empty()) return;
-  link_->propagation->process()->follow<1>(
+  link_->propagation->process().follow<1>(
       random.fork(kFades), random.fork(kBlockErrors).fork(std::bit_cast<std::uint64_t>(start_ms_)),
       times_, [powers = powers_.data()](std::uint32_t slot, const auto& power_of) {
         powers[slot] = power_of(0);

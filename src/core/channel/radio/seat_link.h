@@ -44,7 +44,7 @@ class SeatLink {
   const Propagation& propagation() const { return *propagation_; }
   double mean_loss() const { return propagation_->mean_loss_at(margin_db_, mode_); }
   // Whether each slot is lost by itself, with the mean loss.
-  bool is_memoryless() const { return is_independent_ || propagation_->process() == nullptr; }
+  bool is_memoryless() const { return is_independent_ || !propagation_->varies(); }
   bool drifts() const { return !is_independent_ && propagation_->drifts(); }
   double spell_ms() const { return 1000 * propagation_->drift().every_s; }
 

@@ -91,8 +91,18 @@ PerSubband draw_band(const Response& response, const Branches& antennas, Random&
 float exp_of_minus(float x) {
   const float part = x / 64;
   float result = 1 / (1 + part * (1 + part * (0.5F + part / 6)));
+#pragma GCC unroll 6
   for (int squarings = 0; squarings < 6; ++squarings) result *= result;
   return result;
+}
+
+// In an order that is the same on any CPU, and that suits vectors.
+float sum_of(PerSubband terms) {
+#pragma GCC unroll 5
+  for (std::size_t half = kSubbands / 2; half > 0; half /= 2) {
+    for (std::size_t band = 0; band < half; ++band) terms[band] += terms[half + band];
+  }
+  return terms.front();
 }
 
 // EESM decodes if the mean of exp(-SINR / beta) over the band is at most exp(-threshold / beta).
@@ -101,18 +111,38 @@ float exp_of_minus(float x) {
 float effective_power(const PerSubband& powers, double steepness) {
   constexpr int kMostSteps = 20;
   constexpr double kClose = 0.003;
-  double rate = steepness * kSubbands / std::accumulate(powers.begin(), powers.end(), 0.0);
+  double rate = steepness * kSubbands / sum_of(powers);
   for (int steps = 0; steps < kMostSteps; ++steps) {
     PerSubband terms;
+    PerSubband moments;
     for (std::size_t band = 0; band < kSubbands; ++band)
-      terms[band] = exp_of_minus(std::min(static_cast<float>(rate) * powers[band], 60.0F));
-    const double sum = std::accumulate(terms.begin(), terms.end(), 0.0F);
-    const double fall = std::inner_product(terms.begin(), terms.end(), powers.begin(), 0.0F) / sum;
+      terms[band] = std::min(static_cast<float>(rate) * powers[band], 60.0F);
+    for (std::size_t band = 0; band < kSubbands; ++band) {
+      terms[band] = exp_of_minus(terms[band]);
+      moments[band] = terms[band] * powers[band];
+    }
+    const double sum = sum_of(terms);
+    const double fall = sum_of(moments) / sum;
     const double step = (portable_log(sum / kSubbands) + steepness) / fall;
     rate += step;
     if (step < kClose * rate) break;
   }
   return static_cast<float>(steepness / rate);
+}
+
+// At even steps of the shares' log odds. They are rounded as a run stores them.
+BandQuantiles::value_type quantiles_of(std::vector<float> sample) {
+  constexpr double kStep = 0.5;
+  constexpr double kPartsOfDb = 1000;
+  std::ranges::sort(sample);
+  BandQuantiles::value_type quantiles{};
+  for (double log_odds = -kStep * (kBandQuantiles - 1) / 2; double& db : quantiles) {
+    const double share = 1 / (1 + portable_exp(-log_odds));
+    const float power = sample[static_cast<std::size_t>(share * static_cast<double>(sample.size()))];
+    db = std::round(kPartsOfDb * 10 * portable_log(power) / std::numbers::ln10) / kPartsOfDb;
+    log_odds += kStep;
+  }
+  return quantiles;
 }
 
 }  // namespace
@@ -145,22 +175,30 @@ FadingProcess process_of(const Fading& fading, const Antennas& antennas) {
           std::sqrt(variance / (of_square + of_field))};
 }
 
-std::vector<float> effective_powers(const Fading& fading, const Antennas& antennas,
-                                    double code_rate, std::size_t count) {
+BandQuantiles band_quantiles(const Fading& fading, const Antennas& antennas,
+                             std::span<const double> code_rates) {
+  constexpr std::size_t kPowers = 1 << 17;
+  constexpr std::size_t kBands = 1 << 15;
   // This roughly follows the table of beta in Sionna's link abstraction, by the threshold for
   // 10% BLER.
-  const double steepness =
-      -1.26 * portable_log(1 - code_rate) * portable_exp(-kToHalfDb * std::numbers::ln10 / 10);
+  std::vector<double> steepnesses;
+  for (const double code_rate : code_rates) {
+    steepnesses.push_back(-1.26 * portable_log(1 - code_rate) *
+                          portable_exp(-kToHalfDb * std::numbers::ln10 / 10));
+  }
   const Response response(fading);
   const Branches own = Branches::of(antennas.count, fading.rician_k, antennas.correlation);
-  Random random(Stream::kRadioLink, {count});
-  std::vector<float> sample(count);
-  for (std::size_t draw = 0; draw < count; ++draw) {
-    sample[draw] = effective_power(draw_band(response, own, random), steepness) *
-                   static_cast<float>(dither_at((draw + 0.5) / count, 1));
+  Random random(Stream::kRadioLink, {kBands});
+  std::vector samples(code_rates.size(), std::vector<float>(kBands));
+  for (std::size_t draw = 0; draw < kBands; ++draw) {
+    const PerSubband band = draw_band(response, own, random);
+    const auto dither = static_cast<float>(dither_at((draw + 0.5) / kBands, 1));
+    for (std::size_t mode = 0; mode < samples.size(); ++mode)
+      samples[mode][draw] = effective_power(band, steepnesses[mode]) * dither;
   }
-  std::ranges::sort(sample);
-  return sample;
+  BandQuantiles quantiles{quantiles_of(process_of(fading, antennas).sample(kPowers))};
+  std::ranges::transform(samples, std::back_inserter(quantiles), quantiles_of);
+  return quantiles;
 }
 
 }  // namespace layercast::inline channel

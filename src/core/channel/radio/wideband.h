@@ -6,6 +6,7 @@
 #pragma once
 
 #include <vector>
+#include <span>
 
 #include "core/channel/radio/fading_process.h"
 
@@ -14,9 +15,8 @@ namespace layercast::inline channel {
 // For any profile. A flat one needs no stand-in, and gets the antennas themselves.
 FadingProcess process_of(const Fading& fading, const Antennas& antennas);
 
-// For independent draws of the whole band, in rising order: the highest threshold, as a share of
-// the mean power, that a mode of this code rate could have and still decode.
-std::vector<float> effective_powers(const Fading& fading, const Antennas& antennas,
-                                    double code_rate, std::size_t count);
+// For each mode's code rate. The profile must not be flat.
+BandQuantiles band_quantiles(const Fading& fading, const Antennas& antennas,
+                             std::span<const double> code_rates);
 
 }  // namespace layercast::inline channel

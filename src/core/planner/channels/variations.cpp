@@ -102,7 +102,7 @@ BurstsInTime bursts_in_time(const LossModel& model, const FrameTiming& frame) {
 LossModel at_sinr(LossModel model, double sinr_db) {
   if (model.radio)
     model.radio->seats = std::make_shared<const SeatMap>(SeatMap{.sinr_db = {sinr_db}});
-  return model;
+  return as_met(std::move(model));
 }
 
 }  // namespace layercast::inline planner

@@ -30,7 +30,7 @@ struct BurstsInTime {
 };
 BurstsInTime bursts_in_time(const LossModel& model, const FrameTiming& frame);
 
-// With all seats at that mean.
+// With all seats at that mean, under the delay profile that its phones meet.
 LossModel at_sinr(LossModel model, double sinr_db);
 
 }  // namespace layercast::inline planner

@@ -5,7 +5,7 @@
 #include <map>
 #include <numeric>
 
-#include "core/planner/made_once.h"
+#include "core/base/made_once.h"
 #include "core/planner/probability/chance.h"
 
 namespace layercast::inline planner {

@@ -22,6 +22,15 @@ double decode_time(Scenario scenario, const PlannedRun& run) {
   return ns;
 }
 
+// Whether its smallest budget is that of this mode alone. See first_policy().
+bool sends_promises_in(Planner::Memory& memory, std::uint8_t mode) {
+  const std::vector<std::uint8_t>& bearers = memory.settled().coding.modes;
+  for (std::size_t layer = 0; layer < bearers.size(); ++layer) {
+    if (memory.problem().is_promised(layer) && bearers[layer] != mode) return false;
+  }
+  return !bearers.empty() && !memory.given().video.capped && memory.problem().sample_margin() > 0;
+}
+
 }  // namespace
 
 std::optional<CheaperDecoding> cheaper_decoding(const Planner& planner,
@@ -68,7 +77,8 @@ std::optional<SingleMode> best_single_mode(const Planner& planner) {
     modes = plausible_modes(memory.problem(), memory.budgets().own().policy.tables->order());
   std::vector<std::optional<std::uint32_t>> budgets(modes.size());
   in_parallel(modes.size(), threads_for(memory.given().budget), [&](std::size_t index) {
-    budgets[index] =
+    const bool is_searched = planner.event_plans().empty() && sends_promises_in(memory, modes[index]);
+    budgets[index] = is_searched ? memory.search().min_slots() :
         min_budget(Restriction{.mode = modes[index]}.applied_to(as_assumed(planner.given())));
   });
   std::optional<SingleMode> best;
@@ -77,6 +87,38 @@ std::optional<SingleMode> best_single_mode(const Planner& planner) {
       best = {modes[index], *budgets[index]};
   }
   return best;
+}
+
+std::vector<NamedRadio> budgets_if_named(const Planner& planner, const Assessment& assessment) {
+  const auto estimate = [&](const auto& change) {
+    std::optional<std::uint32_t> slots = 0;
+    for (Planner::Memory* part : planner.memories()) {
+      Scenario scenario = part->assumed();
+      scenario.coding.modes = planner.given().coding.modes;
+      scenario.coding.bearers = Bearers::kFree;
+      for (Group& group : scenario.groups) change(group.loss);
+      const Problem problem(scenario);
+      const SmallestBudget found = smallest_budgets(problem, {.fixed = part->fixed_spread(), .sheds_peaks = scenario.shed_peaks, .only_estimates = true}).front();
+      slots = larger_budget(slots, found.is_estimate ? std::optional(found.policy.budget) : std::nullopt);
+    }
+    return slots;
+  };
+  std::vector<NamedRadio> named = radios_to_name(planner.memory().assumed());
+  if (named.empty()) return named;
+  std::optional<std::uint32_t> as_it_is;
+  in_parallel(1 + named.size(), threads_for(assessment.used_slots), [&](std::size_t index) {
+    if (index == named.size()) {
+      as_it_is = estimate([](LossModel& /*loss*/) {});
+    } else {
+      named[index].slots = estimate([&](LossModel& loss) { named[index].apply_to(loss); });
+    }
+  });
+  // A full search saves about the same share on each.
+  const double factor = as_it_is && assessment.min_budget ? 1.0 * *assessment.min_budget / *as_it_is : 1;
+  for (NamedRadio& each : named) {
+    if (each.slots) each.slots = std::min<std::uint32_t>(std::lround(*each.slots * factor), assessment.min_budget.value_or(~0U));
+  }
+  return named;
 }
 
 }  // namespace layercast::inline planner

@@ -3,8 +3,10 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "core/planner/report/assessment.h"
+#include "core/scenario/open_profile.h"
 
 namespace layercast::inline planner {
 
@@ -25,5 +27,8 @@ struct SingleMode {
 // The mode that needs the smallest budget if all layers take it. Nothing if the scenario has no
 // modes, or if none is enough by itself.
 std::optional<SingleMode> best_single_mode(const Planner& planner);
+
+// radios_to_name(), each with an estimate of its smallest budget. No certificate stands behind that.
+std::vector<NamedRadio> budgets_if_named(const Planner& planner, const Assessment& assessment);
 
 }  // namespace layercast::inline planner

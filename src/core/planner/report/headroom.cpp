@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <numeric>
+#include <set>
 
 #include "core/base/parallel.h"
 #include "core/planner/channels/phone_sets.h"
@@ -70,7 +71,7 @@ class HeadroomSearch {
   HeadroomSearch(const Scenario& scenario, const Group& group, const PromiseCheck& keeps)
       : scenario_(scenario), group_(group), keeps_(keeps) {}
 
-  void find_loss(Headroom& room) const {
+  void find_loss(Headroom& room) {
     constexpr double kUsualLoss = 0.25;
     const std::optional<double> least = least_mean_loss(group_.loss);
     if (!least) return;
@@ -81,15 +82,16 @@ class HeadroomSearch {
       ends_with_the_model = !changed;
       return false;
     };
-    std::optional<double> found =
-        edge_near(kUsualLoss, std::max(kSmallChance, *least), 1, halvings(), keeps);
-    if (!found && keeps(*least)) found = least;
+    const std::optional<double> found = under_all_profiles([&] {
+      const auto edge = edge_near(kUsualLoss, std::max(kSmallChance, *least), 1, halvings(), keeps);
+      return !edge && keeps(*least) ? least : edge;
+    });
     if (ends_with_the_model || found == 1) return;
     room.loss = found;
     room.no_loss_will_do = !found;
   }
 
-  void find_fades(Headroom& room) const {
+  void find_fades(Headroom& room) {
     if (has_own_bursts(group_.loss)) room.fades = longest_fades(group_.loss, with_longer_fades);
     const auto [ms, timed] = bursts_in_time(group_.loss, scenario_.timing());
     const std::optional<double> factor =
@@ -98,17 +100,19 @@ class HeadroomSearch {
     if (ms > 0 && factor && *factor < kLongestFadesTried) room.burst_ms = ms * *factor;
   }
 
-  void find_sinr(Headroom& room) const {
+  void find_sinr(Headroom& room) {
     constexpr double kStepsInDb = 10;
     constexpr std::int64_t kMostSteps = 2048;
     if (!group_.loss.radio) return;
     const RadioLink& radio = *group_.loss.radio;
-    const std::int64_t steps = last_for_which(-kMostSteps, kMostSteps, [&](std::int64_t fall) {
+    const auto keeps = [&](std::int64_t fall) {
       LossModel changed = group_.loss;
       for (double& threshold : changed.radio.emplace(radio).thresholds_db)
         threshold += static_cast<double>(fall) / kStepsInDb;
       return keeps_promise(changed);
-    });
+    };
+    const std::int64_t steps =
+        under_all_profiles([&] { return last_for_which(-kMostSteps, kMostSteps, keeps); });
     room.no_sinr_will_do = steps == -kMostSteps;
     if (!room.no_sinr_will_do) room.sinr_db = static_cast<double>(steps) / kStepsInDb;
   }
@@ -117,23 +121,48 @@ class HeadroomSearch {
   // As a factor on the model's. Very long fades are rare, and may cost less than shorter ones, so
   // it steps up to the first length that fails.
   std::optional<double> longest_fades(const LossModel& model,
-                                      LossModel (&stretched)(LossModel, double)) const {
+                                      LossModel (&stretched)(LossModel, double)) {
     constexpr double kShortest = 1.0 / 4096;
-    return edge_near(1, kShortest, kLongestFadesTried, halvings(),
-                     [&](double factor) { return keeps_promise(stretched(model, factor)); });
+    const auto keeps = [&](double factor) { return keeps_promise(stretched(model, factor)); };
+    return under_all_profiles(
+        [&] { return edge_near(1, kShortest, kLongestFadesTried, halvings(), keeps); });
   }
 
   int halvings() const { return is_one_of_many(scenario_) ? 3 : 6; }
 
-  bool keeps_promise(const LossModel& model) const {
+  bool keeps_on(const LossModel& model) const {
     Group changed = group_;
     changed.loss = model;
     return keeps_(changed);
   }
 
+  bool keeps_promise(const LossModel& model) {
+    const bool keeps = keeps_on(hardest_ ? under_each_profile(model)[*hardest_] : as_met(model));
+    if (keeps) last_kept_ = model;
+    return keeps;
+  }
+
+  // The search follows one delay profile, and turns to any other that fails at its answer.
+  template <typename Search>
+  std::invoke_result_t<Search> under_all_profiles(const Search& search) {
+    for (std::set<std::size_t> followed;; followed.insert(*hardest_)) {
+      last_kept_ = {};
+      const auto found = search();
+      if (!has_open_profile(last_kept_)) return found;
+      const std::vector<LossModel> all = under_each_profile(last_kept_);
+      std::size_t index = 0;
+      while (index < all.size() && (followed.contains(index) || keeps_on(all[index]))) ++index;
+      if (index == all.size()) return found;
+      hardest_ = index;
+    }
+  }
+
   const Scenario& scenario_;
   const Group& group_;
   const PromiseCheck& keeps_;
+  // At first it is the one that phones meet.
+  std::optional<std::size_t> hardest_;
+  LossModel last_kept_;
 };
 
 std::vector<Headroom> headroom_by(const Scenario& scenario, std::size_t slots,
@@ -143,7 +172,7 @@ std::vector<Headroom> headroom_by(const Scenario& scenario, std::size_t slots,
     Group group = scenario.groups[turn / 3];
     if (group.target_layer == 0) return;
     group.loss = with_bad_state_worse(group.loss);
-    const HeadroomSearch search(scenario, group, keeps);
+    HeadroomSearch search(scenario, group, keeps);
     Headroom& room = headrooms[turn / 3];
     if (turn % 3 == 0) search.find_loss(room);
     if (turn % 3 == 1) search.find_fades(room);

@@ -82,8 +82,10 @@ std::optional<double> video_headroom(const Planner& planner) {
   const Policy& policy = planner.memory().policy();
   if (policy.problem().promises().empty()) return std::nullopt;
   // The group that fell last is tried first.
-  std::vector<const Group*> groups;
-  for (const Group& group : scenario.groups) groups.push_back(&group);
+  std::vector<Group> groups;
+  for (const Group& group : scenario.groups) {
+    for (const LossModel& loss : under_each_profile(group.loss)) groups.emplace_back(group).loss = loss;
+  }
   const Attendance attendance = attendance_in(scenario, scenario.planned_segments());
   const auto keeps_promises = [&](double factor) {
     std::vector<SizeClass> grown(policy.classes().begin(), policy.classes().end());
@@ -92,9 +94,8 @@ std::optional<double> video_headroom(const Planner& planner) {
         bytes = static_cast<std::uint32_t>(std::ceil(bytes * factor));
     }
     const PlannedRun run(policy, grown);
-    const auto fallen = std::ranges::find_if(groups, [&](const Group* group) {
-      return !reaches_promise(scenario, run, policy.problem().classes_met_by(attendance, *group),
-                              *group);
+    const auto fallen = std::ranges::find_if(groups, [&](const Group& group) {
+      return !reaches_promise(scenario, run, policy.problem().classes_met_by(attendance, group), group);
     });
     if (fallen != groups.end()) std::iter_swap(groups.begin(), fallen);
     return fallen == groups.end();

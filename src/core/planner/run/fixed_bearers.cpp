@@ -63,7 +63,7 @@ std::vector<SmallestBudget> as_in_neediest(const Problem& problem, const Smalles
   const BearerModes modes = split_slots(least.policy, neediest_under(least.policy).sizes).modes;
 
   BudgetRequest again = request;
-  if (!least.certified) again.most = 0;
+  if (!least.certified && !least.is_estimate) again.most = 0;
   const Problem& bound = problem.on_bearers(modes);
   std::vector<SmallestBudget> ways = smallest_budgets(bound, again);
 
@@ -111,13 +111,15 @@ std::vector<SmallestBudget> on_fixed_bearers(const Problem& problem, const Budge
   Scenario scenario = problem.scenario();
   scenario.coding.bearers = Bearers::kFree;
   const Problem with_choice(scenario);
-  const std::vector<SmallestBudget> free = smallest_budgets(with_choice, request);
+  // That search only names modes, which is not worth the certificates of a sampled channel.
+  BudgetRequest for_modes = request;
+  for_modes.only_estimates = problem.sample_margin() > 0;
+  const std::vector<SmallestBudget> free = smallest_budgets(with_choice, for_modes);
   std::vector<SmallestBudget> best = as_in_neediest(problem, free.back(), request);
-  if (!free.back().certified) return best;
   const auto slots_of = [](const std::vector<SmallestBudget>& ways) {
     return ways.back().slots().value_or(~0U);
   };
-  if (slots_of(best) <= slots_of(free)) return best;
+  if (!free.back().is_estimate && slots_of(best) <= slots_of(free)) return best;
   try_rival_bearers({&free.front().policy, 1}, best.back().policy.problem().scenario().coding.modes,
                     slots_of(best), [&](const BearerModes& modes, std::uint32_t most) {
                       BudgetRequest to_beat = request;

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <optional>
 
-#include "core/planner/made_once.h"
+#include "core/base/made_once.h"
 #include "core/planner/planner.h"
 #include "core/planner/run/decision.h"
 #include "core/planner/run/smallest_budget.h"

@@ -114,8 +114,8 @@ Policy with_best_order(Policy best, bool edge_is_free) {
 // What has slack in one segment may have none in another.
 Policy without_slack_promises(const Policy& policy) {
   constexpr double kFarFromBinding = 50;
-  constexpr std::size_t kCheapLanes = 4;
-  if (policy.problem().classes().size() > 1 || policy.terms.size() <= kCheapLanes) return policy;
+  const std::size_t cheap_lanes = policy.problem().sample_margin() > 0 ? 1 : kQuad;
+  if (policy.problem().classes().size() > 1 || policy.terms.size() <= cheap_lanes) return policy;
   const std::vector<double> failures = PlannedRun(policy, policy.strata()).failures();
   std::vector<bool> stays;
   for (const Terms& terms : policy.terms)
@@ -167,6 +167,7 @@ SmallestBudget search_from(const Problem& problem, const SlotOrder& order,
       !first.terms.empty())
     policy = estimated_budget(policy->with_allowed(allowed_by_risk(*policy)), true);
   if (!policy || !may_match(policy->budget, request.most, kMostFromOrder)) return {first};
+  if (request.only_estimates) return {.policy = policy->for_all(), .is_estimate = true};
   const Policy even = without_slack_promises(*policy);
   const bool has_order = problem.has_fades() && request.goal == Goal::kPromises;
   const Policy fitted = has_order ? with_best_order(even, !request.fixed.edge_percent) : even;
@@ -228,6 +229,7 @@ std::vector<SmallestBudget> smallest_budgets(const Problem& problem, const Budge
   if (lacks_bearers(problem.scenario())) return on_fixed_bearers(problem, request);
   const std::vector<SlotOrder> orders = orders_to_try(problem, request.fixed);
   const SmallestBudget likeliest = search_from(problem, orders.front(), request);
+  if (request.only_estimates) return {likeliest};
   std::vector<Restriction> restrictions;
   if (request.tries_restrictions && (request.most == ~0U || !likeliest.certified))
     restrictions = restrictions_of(problem, likeliest.policy.tables->order());
@@ -255,6 +257,11 @@ SmallestBudget certified_budget(const Policy& policy, std::uint32_t least,
   constexpr std::uint32_t kMostTimesEstimate = 16;
   const std::uint32_t most = std::min(policy.problem().largest_budget(),
                                       kMostTimesEstimate * std::max({policy.budget, least, 16U}));
+  // Finer steps than a sample can tell apart would only try its luck.
+  constexpr double kSlotsForMargin = 0.02;
+  const std::uint32_t grain =
+      1 + std::max(policy.budget / tolerances_for(policy).budget_parts,
+                   static_cast<std::uint32_t>(kSlotsForMargin * policy.problem().sample_margin() * policy.budget));
   // The covers begin at the prices with which the neediest passed.
   const auto certified_in = [&](std::uint32_t budget) {
     return certified(policy.at_budget(budget), Effort::kUsual, policy.uses_covers());
@@ -274,7 +281,7 @@ SmallestBudget certified_budget(const Policy& policy, std::uint32_t least,
       return run.has_value();
     };
     first_enough(policy.budget, least, most, is_enough,
-                 1 + policy.budget / tolerances_for(policy).budget_parts);
+                 grain);
     const auto fails = [&](std::uint32_t budget) { return !certified_in(budget); };
     if (!found.certified || std::ranges::any_of(assumed, fails)) break;
 
@@ -304,7 +311,14 @@ Policy first_policy(const Problem& problem, SlotOrder order) {
   double slots = 0;
   for (std::size_t layer = 0; layer < problem.layers(); ++layer) {
     const std::uint8_t mode = problem.modes(layer).front();
-    slots += problem.source_packets(problem.mean_sizes(), layer, mode) * usual_rate(scenario, mode);
+    // Any change to a sample's slots changes its luck. So searches that end in the same modes for
+    // the promised layers begin alike, whatever other modes they have, and find the same budget.
+    constexpr double kRateOfSamples = 4;
+    if (problem.sample_margin() == 0) {
+      slots += problem.source_packets(problem.mean_sizes(), layer, mode) * usual_rate(scenario, mode);
+    } else if (problem.is_promised(layer)) {
+      slots += kRateOfSamples * problem.mean_sizes()[layer] / scenario.packet_bytes;
+    }
   }
   order.budget = problem.within_limits(slots);
   const double allowed = std::max(1 - scenario.plan_for, kLeastChance);

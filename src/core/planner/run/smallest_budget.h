@@ -28,6 +28,8 @@ struct BudgetRequest {
   // With `most`, only if it is too few without them.
   bool tries_restrictions = true;
   OnBudget tell;
+  // Whether the tables' estimate will do, in the first order of slots and with no certificate.
+  bool only_estimates = false;
 };
 
 // It refers to the problem.
@@ -43,6 +45,8 @@ struct SmallestBudget {
   // Without a certificate, it is only a start for other searches.
   Policy policy;
   std::optional<CertifiedRun> certified;
+  // Whether an estimate was asked for, and the policy's budget is that.
+  bool is_estimate = false;
 };
 
 // Nothing stands for more than any budget.

@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "core/planner/made_once.h"
+#include "core/base/made_once.h"
 #include "core/planner/problem.h"
 #include "core/planner/segment/profile.h"
 #include "core/planner/tables/hazards.h"

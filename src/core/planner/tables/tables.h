@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "core/planner/made_once.h"
+#include "core/base/made_once.h"
 #include "core/planner/tables/covers.h"
 #include "core/planner/tables/overlap.h"
 

@@ -18,12 +18,14 @@ SeatMap read_seat_map(const Setting& sinr, Attachments& attachments) {
   return {.sinr_db = {best, worst}, .is_range = true};
 }
 
-std::optional<Fading> read_fading(const Setting& table, const Scenario& scenario) {
+std::optional<Fading> read_fading(const Setting& table, const Scenario& scenario, bool is_stored) {
   if (!table.is_table()) {
     if (table && !table.is_list() && table.word() == "false") return std::nullopt;
     table.refuse("with sinr_db, it must be a table such as { doppler_hz = 2 }, or false for none");
   }
-  table.allow_only({"doppler_hz", "rician_k", "profile", "band_mhz"});
+  std::vector<std::string_view> keys{"doppler_hz", "rician_k", "profile", "band_mhz"};
+  if (is_stored) keys.insert(keys.end(), {"open_profile", "quantiles_db"});
+  table.allow_only(keys);
   Fading fading{.doppler_hz = table["doppler_hz"].number({0.001, 10'000})};
   if (table["rician_k"]) fading.rician_k = table["rician_k"].number({0, 100});
   if (table["profile"])
@@ -42,16 +44,34 @@ Antennas read_antennas(const Setting& table) {
   return antennas;
 }
 
-std::vector<double> read_code_rates(const Setting& table, const std::optional<Fading>& fading,
-                                    const Scenario& scenario) {
+// A run stores no standard, and so says it in a key of its own.
+bool is_profile_open(const Setting& fading, const Scenario& scenario) {
+  if (fading["open_profile"]) return fading["open_profile"].flag();
+  return !fading["profile"] && scenario.carrier && scenario.carrier->is_standard;
+}
+
+std::vector<double> read_code_rates(const Setting& fading, const Scenario& scenario) {
   std::vector<double> rates;
-  if (!fading || fading->profile == DelayProfile::kFlat) return rates;
   for (const Mode& mode : scenario.modes) {
     if (!mode.code_rate)
-      table["profile"].refuse("the mode " + in_quotes(mode.name) + " needs its code_rate");
+      fading["profile"].refuse("the mode " + in_quotes(mode.name) + " needs its code_rate");
     rates.push_back(*mode.code_rate);
   }
   return rates;
+}
+
+BandQuantiles read_quantiles(const Setting& rows, const Scenario& scenario) {
+  BandQuantiles quantiles;
+  if (!rows) return quantiles;
+  for (const Setting& row : rows.list(1 + kMaxModes)) {
+    const std::vector<Setting> items = row.list(kBandQuantiles);
+    std::ranges::transform(items, quantiles.emplace_back().begin(),
+                           [](const Setting& db) { return db.number(kSinrDb); });
+    if (items.size() < kBandQuantiles || !std::ranges::is_sorted(quantiles.back()))
+      row.refuse("is damaged");
+  }
+  if (quantiles.size() != 1 + scenario.modes.size()) rows.refuse("must have a row for each mode");
+  return quantiles;
 }
 
 SlowDrift read_drift(const Setting& table) {
@@ -97,21 +117,34 @@ std::optional<RadioLink> read_radio_link(const Setting& table, const Scenario& s
     if (table[key]) table[key].refuse("conflicts with sinr_db; keep one of them");
   }
   auto seats = std::make_shared<const SeatMap>(read_seat_map(sinr, attachments));
-  const std::optional<Fading> fading = read_fading(table["fading"], scenario);
+  const std::optional<Fading> fading = read_fading(table["fading"], scenario, attachments.are_stored());
   // Rarer failures would take a certificate more paths than it can draw.
   constexpr double kMostPlanFor = 0.99999;
   if (fading && scenario.plan_for > kMostPlanFor && !attachments.are_stored())
     table["fading"].refuse("can be planned for a plan_for of up to 0.99999");
   const SlowDrift drift = read_drift(table);
-  std::vector<double> thresholds = read_thresholds(table, scenario);
+  RadioLink link{.seats = std::move(seats),
+                 .thresholds_db = read_thresholds(table, scenario),
+                 .is_independent = table["independent"] && table["independent"].flag()};
   // Every run with true fading has stored its antennas.
-  const bool has_chain = attachments.are_stored() && !table["antennas"];
-  return RadioLink{std::move(seats),
-                   std::make_shared<const Propagation>(
-                       has_chain ? Propagation::with_chain(fading, drift)
-                                 : Propagation(fading, drift, read_antennas(table),
-                                               read_code_rates(table["fading"], fading, scenario))),
-                   std::move(thresholds), table["independent"] && table["independent"].flag()};
+  if (attachments.are_stored() && !table["antennas"]) {
+    if (fading && fading->profile != DelayProfile::kFlat) table["fading"].refuse("needs antennas");
+    link.propagation = std::make_shared<const Propagation>(Propagation::with_chain(fading, drift));
+    return link;
+  }
+  const Antennas antennas = read_antennas(table);
+  const bool is_wide = fading && fading->profile != DelayProfile::kFlat;
+  const bool is_open = fading && is_profile_open(table["fading"], scenario);
+  link.propagation = std::make_shared<const Propagation>(
+      fading, drift, antennas,
+      is_wide || is_open ? read_code_rates(table["fading"], scenario) : std::vector<double>(),
+      is_wide ? read_quantiles(table["fading"]["quantiles_db"], scenario) : BandQuantiles());
+  for (std::size_t index = 0; fading && is_open && index < kProfileNames.size(); ++index) {
+    const auto profile = static_cast<DelayProfile>(index);
+    link.open_profiles.push_back(
+        profile == fading->profile ? link.propagation : link.propagation->under(profile, antennas));
+  }
+  return link;
 }
 
 }  // namespace layercast::inline scenario

@@ -112,12 +112,12 @@ TEST(FadingProcesses, CorrelatedAntennasGiveLessDiversity) {
   constexpr double kMore = (1 + kCorrelation) / 2;
   constexpr double kLess = (1 - kCorrelation) / 2;
   const std::vector<float> sample =
-      FadingProcess(Branches::of(2, 0, kCorrelation), kHz, kNoBlur).sorted_sample(400'000);
+      FadingProcess(Branches::of(2, 0, kCorrelation), kHz, kNoBlur).sample(400'000);
   for (const double level : {0.1, 0.5, 2.0}) {
     const double share =
         1 - (kMore * std::exp(-level / kMore) - kLess * std::exp(-level / kLess)) / kCorrelation;
-    const auto below =
-        static_cast<double>(std::ranges::lower_bound(sample, level) - sample.begin());
+    const auto below = static_cast<double>(
+        std::ranges::count_if(sample, [&](float power) { return power < level; }));
     EXPECT_NEAR(below / static_cast<double>(sample.size()) / share, 1, 0.03) << level;
     EXPECT_NEAR(outage(Branches::of(2, 0, kCorrelation), level) / share, 1, 0.005) << level;
   }

@@ -105,7 +105,7 @@ TEST(SeatLinks, LoseTheirMeanUnderEveryProfile) {
                                      DelayProfile::kTdlB100, DelayProfile::kTdlC300}) {
     RadioLink radio = link_with({3, 3}, std::nullopt);
     radio.propagation = std::make_shared<const Propagation>(Fading{100, 0, profile}, SlowDrift(),
-                                                            Antennas{2}, std::array{0.3, 0.8});
+                                                            Antennas{2}, std::vector{0.3, 0.8});
     for (const std::size_t mode : {0, 1}) {
       const double mean = mean_loss(in_mode({.radio = radio}, mode), 1);
       EXPECT_NEAR(share_lost(losses(radio, mode, 0, 2, 200'000)), mean, 0.01);

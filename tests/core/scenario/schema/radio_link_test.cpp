@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
 
 #include "core/channel/radio/propagation.h"
 #include "core/channel/radio/seat_link.h"
@@ -131,6 +132,58 @@ TEST_F(Load, ARunStoresItsAntennasAndItsProfile) {
   EXPECT_EQ(propagation.antennas(), (Antennas{3, 0.5}));
   EXPECT_FALSE(propagation.has_chain());
   EXPECT_EQ(loss_in_mode(stored.scenario, 1), loss_in_mode(settings.scenario, 1));
+}
+
+const std::string kOpenSeat = "carrier = { standard = 'lte-broadcast', mhz = 10, mcs = 9 }\n" +
+                              kStart + "sinr_db = 10\nfading = { doppler_hz = 100 }\n";
+
+// Y17
+TEST_F(Load, PhonesMeetTheNeediestProfileWhereAStandardCarrierNamesNone) {
+  const auto met = [&](const std::vector<std::string>& settings) {
+    return profile_met(load(kOpenSeat, settings).scenario.groups[0].loss);
+  };
+  EXPECT_EQ(met({}), DelayProfile::kTdlC300);
+  EXPECT_EQ(met({"seed=5", "budget=100"}), DelayProfile::kTdlC300);
+  EXPECT_EQ(met({"group.*.fading.doppler_hz=1", "carrier.mcs=4"}), DelayProfile::kFlat);
+  EXPECT_EQ(met({"group.*.fading.profile=tdl-a30"}), DelayProfile::kTdlA30);
+  EXPECT_THAT(load(kOpenSeat).notes, Contains(HasSubstr("needs most: tdl-c300 for")));
+}
+
+TEST_F(Load, OnlyAStandardCarrierLeavesTheProfileOpen) {
+  const auto channels = [&](const std::string& text) {
+    return under_each_profile(load(text).scenario.groups[0].loss).size();
+  };
+  EXPECT_EQ(channels(kOpenSeat), kProfileNames.size());
+  EXPECT_EQ(channels(kLteSeat), 1U);
+  EXPECT_EQ(channels(venue("sinr_db = 9\nfading = { doppler_hz = 2 }")), 1U);
+  EXPECT_THAT(refusal(venue("sinr_db = 9\nfading = { doppler_hz = 2, open_profile = true }")),
+              HasSubstr("open_profile"));
+}
+
+TEST_F(Load, ARunStoresAnOpenProfileAndTheOneThatItsPhonesMet) {
+  const RunSettings settings{.scenario = load(kOpenSeat).scenario};
+  const RunSettings stored = parse_run_settings(serialize(settings));
+  EXPECT_EQ(serialize(stored), serialize(settings));
+  const auto losses = [](const Scenario& scenario) {
+    std::vector<double> all{mean_loss(scenario.groups[0].loss, 1)};
+    for (const LossModel& model : under_each_profile(scenario.groups[0].loss))
+      all.push_back(mean_loss(model, 1));
+    return all;
+  };
+  EXPECT_EQ(losses(stored.scenario), losses(settings.scenario));
+}
+
+TEST_F(Load, AStoredRunsPhonesGoByItsOwnQuantiles) {
+  const RunSettings settings{.scenario = load(kLteSeat).scenario};
+  nlohmann::json stored = nlohmann::json::parse(serialize(settings));
+  nlohmann::json& rows = stored["scenario"]["group"][0]["fading"]["quantiles_db"];
+  rows[2] = rows[0];
+  EXPECT_LT(loss_in_mode(parse_run_settings(stored.dump()).scenario, 1),
+            loss_in_mode(settings.scenario, 1) / 2);
+  std::swap(rows[2].front(), rows[2].back());
+  EXPECT_THROW(parse_run_settings(stored.dump()), BadInput);
+  rows.erase(2);
+  EXPECT_THROW(parse_run_settings(stored.dump()), BadInput);
 }
 
 TEST_F(Load, TheSinrOfEachAntennaGainsByTheirNumber) {

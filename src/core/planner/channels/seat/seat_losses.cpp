@@ -45,7 +45,7 @@ SeatLosses::SeatLosses(const UsedSlots& slots, const PathMix& mix, std::uint8_t 
           {link, std::vector<float>(link.drifts() ? 2 * SlowDrift::kMostSteps + 1 : 1, -1)});
     const Propagation* const its = &link.propagation();
     if (signals_.empty() || signals_.back().propagation != its)
-      signals_.push_back({its, its->process()->times_of(0, slots.ms)});
+      signals_.push_back({its, its->process().times_of(0, slots.ms)});
     signals_.back().seats[word] = seats_.size() - 1;
   }
   if (mix.rarity < 1 && slots.size() > 1 && seats_.front().link.drifts())
@@ -106,7 +106,7 @@ void SeatLosses::draw(BatchKeys& keys, PathBatch& batch) {
             halves[half] &= ~(lost << shift);
           }
         };
-        signal.propagation->process()->follow<kManyPhones>(random.fork(kFades), random.fork(kErrors), signal.times, lose);
+        signal.propagation->process().follow<kManyPhones>(random.fork(kFades), random.fork(kErrors), signal.times, lose);
       });
     }
   }

@@ -42,7 +42,7 @@ Scenario scenario_on(const ReferenceLink& link) {
   const RadioLink radio{std::make_shared<const SeatMap>(SeatMap{.sinr_db = {link.margin_db}}),
                         std::make_shared<const Propagation>(
                             Fading{link.doppler_hz, link.rician_k, profile}, SlowDrift(),
-                            Antennas{link.antennas, link.correlation}, std::array{link.code_rate}),
+                            Antennas{link.antennas, link.correlation}, std::vector{link.code_rate}),
                         {0}};
   Scenario scenario = one_group({kSources}, {.radio = radio}, 1);
   scenario.modes = {{.name = "only", .packet_bytes = scenario.packet_bytes, .sinr_db = 0}};

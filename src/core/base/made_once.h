@@ -4,7 +4,7 @@
 #include <mutex>
 #include <optional>
 
-namespace layercast::inline planner {
+namespace layercast::inline base {
 
 // A value that the first thread to ask makes, while the others wait.
 template <typename T>
@@ -23,4 +23,4 @@ class MadeOnce {
   std::optional<T> value_;
 };
 
-}  // namespace layercast::inline planner
+}  // namespace layercast::inline base
