@@ -314,7 +314,8 @@ void print_open_profiles(const PlanReport& report) {
   const Scenario assumed = as_assumed(report.scenario);
   const bool offers_antennas = report.if_named.back().adds_an_antenna;
   fmt::print(
-      "Assumed: any delay profile, and {}. Bitrates and seats are for the profile that needs most: {}.\n"
+      "Assumed: any delay profile, and {}. Bitrates and seats are for the profile that needs most: "
+      "{}.\n"
       "If you name {}, the smallest budget is about:\n",
       offers_antennas ? "by default one antenna" : "the antennas given", profiles_met(assumed),
       offers_antennas ? "them" : "it");
@@ -324,7 +325,8 @@ void print_open_profiles(const PlanReport& report) {
     Row& row = rows.emplace_back(Row{std::string(profile)});
     for (const NamedRadio& named : report.if_named) {
       if (name_of(named.profile) != profile) continue;
-      row.insert(row.end(), {named.slots ? with_commas(*named.slots) : "none", mhz_text(assumed.mhz(named.slots))});
+      row.insert(row.end(), {named.slots ? with_commas(*named.slots) : "none",
+                             mhz_text(assumed.mhz(named.slots))});
     }
   }
   print_table(rows);

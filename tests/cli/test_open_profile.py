@@ -70,7 +70,13 @@ def test_a_sweep_and_its_runs_name_the_profile_that_phones_met(
     layercast: Program, browser: Browser, tmp_path: Path
 ) -> None:
     file = write_scenario(tmp_path, ROAD.replace("sinr_db = 11", "sinr_db = 15"))
-    options = ("--vary", "group.road.fading.doppler_hz=5,100", "--simulate", "--out", tmp_path / "o")
+    options = (
+        "--vary",
+        "group.road.fading.doppler_hz=5,100",
+        "--simulate",
+        "--out",
+        tmp_path / "o",
+    )
     points = layercast.json("sweep", file, *options)["points"]
     assert [point["groups"][0]["profile"] for point in points] == ["flat", "tdl-c300"]
     run = tmp_path / "o/points/2"

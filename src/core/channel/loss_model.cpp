@@ -86,7 +86,8 @@ LossModel as_met(LossModel model) {
 }
 
 std::optional<DelayProfile> profile_met(const LossModel& model) {
-  const std::optional<Fading> fading = model.radio ? model.radio->propagation->fading() : std::nullopt;
+  const std::optional<Fading> fading =
+      model.radio ? model.radio->propagation->fading() : std::nullopt;
   return fading ? std::optional(fading->profile) : std::nullopt;
 }
 

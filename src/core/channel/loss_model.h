@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "core/channel/loss_trace.h"
-#include "core/channel/radio/radio_link.h"
 #include "core/channel/radio/fading.h"
+#include "core/channel/radio/radio_link.h"
 
 namespace layercast::inline channel {
 

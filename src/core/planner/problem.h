@@ -10,8 +10,8 @@
 #include <span>
 #include <vector>
 
-#include "core/planner/channels/phone_sets.h"
 #include "core/base/made_once.h"
+#include "core/planner/channels/phone_sets.h"
 #include "core/scenario/scenario.h"
 
 namespace layercast::inline planner {

@@ -12,8 +12,8 @@
 #include "core/scenario/file/trace_spots.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/moves.h"
-#include "core/scenario/wording.h"
 #include "core/scenario/open_profile.h"
+#include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -95,8 +95,10 @@ void note_rows(const Scenario& scenario, std::size_t rows, std::vector<std::stri
 void add_notes(const Scenario& scenario, std::vector<std::string>& notes) {
   note_traces(scenario, notes);
   if (const std::string met = profiles_met(scenario); !met.empty()) {
-    notes.push_back("without fading.profile, the promise holds under each of the four, and phones "
-                    "meet the one that needs most: " + met + ".");
+    notes.push_back(
+        "without fading.profile, the promise holds under each of the four, and phones "
+        "meet the one that needs most: " +
+        met + ".");
   }
   const double end_s = to_seconds(scenario.deadline_of(scenario.segments - 1));
   const auto note_late = [&](const auto& items, std::string_view noun) {

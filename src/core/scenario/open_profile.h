@@ -12,8 +12,8 @@
 namespace layercast::inline scenario {
 
 // Has the phones of each such group meet the profile under which its target needs the most slots.
-// A small sample of the radio link alone decides that, so it does not depend on the budget, the seed
-// or the other groups. No promise rests on it.
+// A small sample of the radio link alone decides that, so it does not depend on the budget, the
+// seed or the other groups. No promise rests on it.
 void meet_neediest_profiles(Scenario& scenario);
 
 // Such as "flat for stands; tdl-c300 for road, rail". Empty if no profile is open.

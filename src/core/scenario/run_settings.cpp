@@ -76,8 +76,8 @@ Json keys_of(const RadioLink& radio) {
   if (const std::optional<Fading>& fading = radio.propagation->fading()) {
     table["fading"] = {{"doppler_hz", fading->doppler_hz}, {"rician_k", fading->rician_k}};
     if (!radio.propagation->has_chain())
-      table["fading"].update({{"profile", name_of(fading->profile)},
-                              {"band_mhz", fading->band_mhz}});
+      table["fading"].update(
+          {{"profile", name_of(fading->profile)}, {"band_mhz", fading->band_mhz}});
     if (!radio.open_profiles.empty()) table["fading"]["open_profile"] = true;
     // They would take each receiver a tenth of a second to work out.
     if (fading->profile != DelayProfile::kFlat)

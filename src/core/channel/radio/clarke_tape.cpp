@@ -1,8 +1,8 @@
 #include "core/channel/radio/clarke_tape.h"
 
 #include <algorithm>
-#include <vector>
 #include <array>
+#include <vector>
 
 #include "core/base/random.h"
 #include "core/channel/radio/phasor.h"
@@ -27,7 +27,8 @@ class Turns {
 
   // At so many of the tape's parts of a whole turn.
   Wave at(std::uint32_t parts, double length = 1) const {
-    const Phasor<double> found = coarse_[parts % kTapePoints / kFine] * fine_[parts % kFine] * length;
+    const Phasor<double> found =
+        coarse_[parts % kTapePoints / kFine] * fine_[parts % kFine] * length;
     return {static_cast<float>(found.re), static_cast<float>(found.im)};
   }
 
@@ -79,7 +80,8 @@ std::vector<TapePoint> in_order_of_time() {
   // No part comes near this, so the conversion rounds to the nearest.
   constexpr std::int32_t kAbove = 1 << 15;
   const auto whole = [](double part) {
-    return static_cast<TapePoint>(static_cast<std::int32_t>(part * kTapeUnit + kAbove + 0.5) - kAbove);
+    return static_cast<TapePoint>(static_cast<std::int32_t>(part * kTapeUnit + kAbove + 0.5) -
+                                  kAbove);
   };
   const Turns turns;
   std::vector<TapePoint> tape(kTapePoints);

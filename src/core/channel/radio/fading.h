@@ -42,8 +42,8 @@ struct Fading {
 };
 
 // How the flat branches of wideband.h stand in for a profile, in dB from the mean power. The first
-// row has quantiles of their power. Each further row has the same quantiles of the highest threshold
-// that one mode could have and still decode.
+// row has quantiles of their power. Each further row has the same quantiles of the highest
+// threshold that one mode could have and still decode.
 inline constexpr std::size_t kBandQuantiles = 29;
 using BandQuantiles = std::vector<std::array<double, kBandQuantiles>>;
 

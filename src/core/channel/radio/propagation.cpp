@@ -8,11 +8,11 @@
 #include <numbers>
 #include <span>
 
+#include "core/base/error.h"
 #include "core/base/portable_math.h"
 #include "core/channel/radio/fading_chain.h"
 #include "core/channel/radio/outage.h"
 #include "core/channel/radio/wideband.h"
-#include "core/base/error.h"
 
 namespace layercast::inline channel {
 namespace {
@@ -215,9 +215,10 @@ std::vector<double> Propagation::mean_losses(std::size_t mode) const {
   }
   // The dither is nearly Gaussian in dB too.
   const double dither_db = process().dither_db();
-  return over_drift(
-      std::sqrt(drift_.deviation_db * drift_.deviation_db + dither_db * dither_db),
-      [&](double margin_db) { return outage(process().branches(), levels().level_at(margin_db, mode)); });
+  return over_drift(std::sqrt(drift_.deviation_db * drift_.deviation_db + dither_db * dither_db),
+                    [&](double margin_db) {
+                      return outage(process().branches(), levels().level_at(margin_db, mode));
+                    });
 }
 
 double Propagation::mean_loss_at(double margin_db, std::size_t mode) const {

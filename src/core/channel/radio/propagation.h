@@ -6,9 +6,9 @@
 #include <optional>
 #include <vector>
 
+#include "core/base/made_once.h"
 #include "core/base/random.h"
 #include "core/channel/radio/fading.h"
-#include "core/base/made_once.h"
 
 namespace layercast::inline channel {
 

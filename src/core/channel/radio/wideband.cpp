@@ -138,7 +138,8 @@ BandQuantiles::value_type quantiles_of(std::vector<float> sample) {
   BandQuantiles::value_type quantiles{};
   for (double log_odds = -kStep * (kBandQuantiles - 1) / 2; double& db : quantiles) {
     const double share = 1 / (1 + portable_exp(-log_odds));
-    const float power = sample[static_cast<std::size_t>(share * static_cast<double>(sample.size()))];
+    const float power =
+        sample[static_cast<std::size_t>(share * static_cast<double>(sample.size()))];
     db = std::round(kPartsOfDb * 10 * portable_log(power) / std::numbers::ln10) / kPartsOfDb;
     log_odds += kStep;
   }

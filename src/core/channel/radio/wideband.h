@@ -5,8 +5,8 @@
 // code with little parity cannot bridge notches in the band, so that depends on the mode's rate.
 #pragma once
 
-#include <vector>
 #include <span>
+#include <vector>
 
 #include "core/channel/radio/fading_process.h"
 

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <deque>
 
+#include "core/base/made_once.h"
 #include "core/base/parallel.h"
 #include "core/base/random.h"
 #include "core/planner/channels/trace/trace_cover.h"
-#include "core/base/made_once.h"
 
 namespace layercast::inline planner {
 namespace {

@@ -77,9 +77,12 @@ std::optional<SingleMode> best_single_mode(const Planner& planner) {
     modes = plausible_modes(memory.problem(), memory.budgets().own().policy.tables->order());
   std::vector<std::optional<std::uint32_t>> budgets(modes.size());
   in_parallel(modes.size(), threads_for(memory.given().budget), [&](std::size_t index) {
-    const bool is_searched = planner.event_plans().empty() && sends_promises_in(memory, modes[index]);
-    budgets[index] = is_searched ? memory.search().min_slots() :
-        min_budget(Restriction{.mode = modes[index]}.applied_to(as_assumed(planner.given())));
+    const bool is_searched =
+        planner.event_plans().empty() && sends_promises_in(memory, modes[index]);
+    budgets[index] =
+        is_searched
+            ? memory.search().min_slots()
+            : min_budget(Restriction{.mode = modes[index]}.applied_to(as_assumed(planner.given())));
   });
   std::optional<SingleMode> best;
   for (std::size_t index = 0; index < modes.size(); ++index) {
@@ -98,8 +101,12 @@ std::vector<NamedRadio> budgets_if_named(const Planner& planner, const Assessmen
       scenario.coding.bearers = Bearers::kFree;
       for (Group& group : scenario.groups) change(group.loss);
       const Problem problem(scenario);
-      const SmallestBudget found = smallest_budgets(problem, {.fixed = part->fixed_spread(), .sheds_peaks = scenario.shed_peaks, .only_estimates = true}).front();
-      slots = larger_budget(slots, found.is_estimate ? std::optional(found.policy.budget) : std::nullopt);
+      const SmallestBudget found = smallest_budgets(problem, {.fixed = part->fixed_spread(),
+                                                              .sheds_peaks = scenario.shed_peaks,
+                                                              .only_estimates = true})
+                                       .front();
+      slots = larger_budget(slots,
+                            found.is_estimate ? std::optional(found.policy.budget) : std::nullopt);
     }
     return slots;
   };
@@ -114,9 +121,12 @@ std::vector<NamedRadio> budgets_if_named(const Planner& planner, const Assessmen
     }
   });
   // A full search saves about the same share on each.
-  const double factor = as_it_is && assessment.min_budget ? 1.0 * *assessment.min_budget / *as_it_is : 1;
+  const double factor =
+      as_it_is && assessment.min_budget ? 1.0 * *assessment.min_budget / *as_it_is : 1;
   for (NamedRadio& each : named) {
-    if (each.slots) each.slots = std::min<std::uint32_t>(std::lround(*each.slots * factor), assessment.min_budget.value_or(~0U));
+    if (each.slots)
+      each.slots = std::min<std::uint32_t>(std::lround(*each.slots * factor),
+                                           assessment.min_budget.value_or(~0U));
   }
   return named;
 }

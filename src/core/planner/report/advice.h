@@ -28,7 +28,8 @@ struct SingleMode {
 // modes, or if none is enough by itself.
 std::optional<SingleMode> best_single_mode(const Planner& planner);
 
-// radios_to_name(), each with an estimate of its smallest budget. No certificate stands behind that.
+// radios_to_name(), each with an estimate of its smallest budget. No certificate stands behind
+// that.
 std::vector<NamedRadio> budgets_if_named(const Planner& planner, const Assessment& assessment);
 
 }  // namespace layercast::inline planner

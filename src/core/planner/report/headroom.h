@@ -15,9 +15,10 @@ namespace layercast::inline planner {
 inline constexpr double kLongestFadesTried = 256;
 
 // Where the group's share of outcomes on target falls to `promise`, if one of its own channel's
-// keys is changed. Shared fades and modes stay on top, and an open delay profile stays open. Each is good to a few percent, may lie below
-// the present value, and has been seen to keep the promise. It is nothing if the group is promised
-// nothing, if its channel has no such key, or if no value will do.
+// keys is changed. Shared fades and modes stay on top, and an open delay profile stays open. Each
+// is good to a few percent, may lie below the present value, and has been seen to keep the promise.
+// It is nothing if the group is promised nothing, if its channel has no such key, or if no value
+// will do.
 struct Headroom {
   // The mean loss of all its phones.
   std::optional<double> loss;

@@ -84,7 +84,8 @@ std::optional<double> video_headroom(const Planner& planner) {
   // The group that fell last is tried first.
   std::vector<Group> groups;
   for (const Group& group : scenario.groups) {
-    for (const LossModel& loss : under_each_profile(group.loss)) groups.emplace_back(group).loss = loss;
+    for (const LossModel& loss : under_each_profile(group.loss))
+      groups.emplace_back(group).loss = loss;
   }
   const Attendance attendance = attendance_in(scenario, scenario.planned_segments());
   const auto keeps_promises = [&](double factor) {
@@ -95,7 +96,8 @@ std::optional<double> video_headroom(const Planner& planner) {
     }
     const PlannedRun run(policy, grown);
     const auto fallen = std::ranges::find_if(groups, [&](const Group& group) {
-      return !reaches_promise(scenario, run, policy.problem().classes_met_by(attendance, group), group);
+      return !reaches_promise(scenario, run, policy.problem().classes_met_by(attendance, group),
+                              group);
     });
     if (fallen != groups.end()) std::iter_swap(groups.begin(), fallen);
     return fallen == groups.end();

@@ -126,10 +126,12 @@ std::vector<double> allowed_by_risk(const Policy& policy) {
   const Scenario& scenario = policy.problem().scenario();
   std::vector<double> allowed = policy.tables->allowed();
   const std::vector<GroupFailure> patterns = patterns_of(scenario, failures_under(policy));
-  const double risk = kRiskAimedAt / static_cast<double>(std::ranges::count_if(scenario.groups, &Group::target_layer));
+  const double risk = kRiskAimedAt / static_cast<double>(std::ranges::count_if(
+                                         scenario.groups, &Group::target_layer));
   for (std::size_t group = 0; group < allowed.size(); ++group) {
     if (scenario.groups[group].target_layer == 0) continue;
-    allowed[group] = failure_at_risk(scenario, group, patterns[group], risk, allowed[group], 1 - scenario.promise);
+    allowed[group] = failure_at_risk(scenario, group, patterns[group], risk, allowed[group],
+                                     1 - scenario.promise);
   }
   return allowed;
 }

@@ -261,7 +261,8 @@ SmallestBudget certified_budget(const Policy& policy, std::uint32_t least,
   constexpr double kSlotsForMargin = 0.02;
   const std::uint32_t grain =
       1 + std::max(policy.budget / tolerances_for(policy).budget_parts,
-                   static_cast<std::uint32_t>(kSlotsForMargin * policy.problem().sample_margin() * policy.budget));
+                   static_cast<std::uint32_t>(kSlotsForMargin * policy.problem().sample_margin() *
+                                              policy.budget));
   // The covers begin at the prices with which the neediest passed.
   const auto certified_in = [&](std::uint32_t budget) {
     return certified(policy.at_budget(budget), Effort::kUsual, policy.uses_covers());
@@ -280,8 +281,7 @@ SmallestBudget certified_budget(const Policy& policy, std::uint32_t least,
       if (run) found = {run->policy(), run};
       return run.has_value();
     };
-    first_enough(policy.budget, least, most, is_enough,
-                 grain);
+    first_enough(policy.budget, least, most, is_enough, grain);
     const auto fails = [&](std::uint32_t budget) { return !certified_in(budget); };
     if (!found.certified || std::ranges::any_of(assumed, fails)) break;
 
@@ -315,7 +315,8 @@ Policy first_policy(const Problem& problem, SlotOrder order) {
     // the promised layers begin alike, whatever other modes they have, and find the same budget.
     constexpr double kRateOfSamples = 4;
     if (problem.sample_margin() == 0) {
-      slots += problem.source_packets(problem.mean_sizes(), layer, mode) * usual_rate(scenario, mode);
+      slots +=
+          problem.source_packets(problem.mean_sizes(), layer, mode) * usual_rate(scenario, mode);
     } else if (problem.is_promised(layer)) {
       slots += kRateOfSamples * problem.mean_sizes()[layer] / scenario.packet_bytes;
     }

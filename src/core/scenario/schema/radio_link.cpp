@@ -117,7 +117,8 @@ std::optional<RadioLink> read_radio_link(const Setting& table, const Scenario& s
     if (table[key]) table[key].refuse("conflicts with sinr_db; keep one of them");
   }
   auto seats = std::make_shared<const SeatMap>(read_seat_map(sinr, attachments));
-  const std::optional<Fading> fading = read_fading(table["fading"], scenario, attachments.are_stored());
+  const std::optional<Fading> fading =
+      read_fading(table["fading"], scenario, attachments.are_stored());
   // Rarer failures would take a certificate more paths than it can draw.
   constexpr double kMostPlanFor = 0.99999;
   if (fading && scenario.plan_for > kMostPlanFor && !attachments.are_stored())

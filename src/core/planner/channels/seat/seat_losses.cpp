@@ -55,9 +55,9 @@ SeatLosses::SeatLosses(const UsedSlots& slots, const PathMix& mix, std::uint8_t 
 void SeatLosses::draw_spells(const Signal& signal, std::uint32_t turn, Random random) {
   spells_.clear();
   for (std::uint32_t phone = 0; phone < kManyPhones; ++phone) {
- const std::uint32_t half = phone % kHalves;
- const std::size_t lane = half * kWordLanes / 2 + turn * kBitsInTurn + phone / kHalves;
- const std::optional<std::size_t> index = signal.seats[half / 2];
+    const std::uint32_t half = phone % kHalves;
+    const std::size_t lane = half * kWordLanes / 2 + turn * kBitsInTurn + phone / kHalves;
+    const std::optional<std::size_t> index = signal.seats[half / 2];
     if (!index) continue;
     Seat& seat = seats_[*index];
     if (!seat.link.drifts()) {
@@ -76,7 +76,8 @@ void SeatLosses::draw_spells(const Signal& signal, std::uint32_t turn, Random ra
                   : std::ranges::lower_bound(slots_ms_, end_ms) - slots_ms_.begin();
     }
   }
-  std::ranges::sort(std::ranges::partition(spells_, [](const Spell& spell) { return spell.slot == 0; }));
+  std::ranges::sort(
+      std::ranges::partition(spells_, [](const Spell& spell) { return spell.slot == 0; }));
   spells_.push_back({.slot = ~0U});
 }
 
@@ -86,8 +87,10 @@ void SeatLosses::draw(BatchKeys& keys, PathBatch& batch) {
   for (const Signal& signal : signals_) {
     for (std::uint32_t turn = 0; turn < kTurns; ++turn) {
       const Random random = keys.random.fork(keys.random.next());
-      if (turn == 0 || signal.propagation->drifts()) draw_spells(signal, turn, random.fork(kSpells));
-      in_widest_vectors([&, heard = batch.heard.data(), first = spells_.data(), shift = turn * kBitsInTurn](auto /*width*/) {
+      if (turn == 0 || signal.propagation->drifts())
+        draw_spells(signal, turn, random.fork(kSpells));
+      in_widest_vectors([&, heard = batch.heard.data(), first = spells_.data(),
+                         shift = turn * kBitsInTurn](auto /*width*/) {
         // No power lies below these, for the lanes of other signals.
         std::array<float, kManyPhones> levels{};
         levels.fill(-1);
@@ -106,7 +109,8 @@ void SeatLosses::draw(BatchKeys& keys, PathBatch& batch) {
             halves[half] &= ~(lost << shift);
           }
         };
-        signal.propagation->process().follow<kManyPhones>(random.fork(kFades), random.fork(kErrors), signal.times, lose);
+        signal.propagation->process().follow<kManyPhones>(random.fork(kFades), random.fork(kErrors),
+                                                          signal.times, lose);
       });
     }
   }
