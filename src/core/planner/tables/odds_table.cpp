@@ -31,12 +31,15 @@ constexpr std::uint32_t packets_at(std::size_t step) {
 constexpr std::size_t kSteps = step_below(kMaxBudget) + 2;
 
 // For each count, the chance of hearing just so many of the slots.
-std::vector<double> sampled_counts(const UsedSlots& slots, const Lane& lane, std::uint8_t mode) {
+std::vector<double> sampled_counts(const UsedSlots& slots, const Lane& lane, std::uint8_t mode,
+                                   bool is_beyond_budget) {
   // Where paths cannot lean, it takes enough of them to see a hundred failures.
-  const double wanted =
-      PhoneChannel(lane.phone, mode).is_only_sampled() ? 100 / lane.rarity / kLanes : 8;
+  const PhoneChannel channel(lane.phone, mode);
+  double wanted = std::min(channel.is_only_sampled() ? 100 / lane.rarity / kLanes : 8, 32.0);
+  // Dear paths need only show that so many packets take other tables, or another mode.
+  if (channel.sampled && is_beyond_budget) wanted /= 8;
   const std::size_t batches =
-      batches_for(slots, static_cast<std::size_t>(std::clamp(wanted, 4.0, 32.0)), 2);
+      batches_for(slots, static_cast<std::size_t>(std::max(wanted, 4.0)), 2);
   std::vector<std::uint32_t> all(slots.size());
   std::iota(all.begin(), all.end(), 0);
   std::vector<double> counts(slots.size() + 1);
@@ -167,7 +170,7 @@ OddsTable::Column OddsTable::work_out(std::size_t layer, std::uint8_t mode,
     const Lane& lane = lanes_[index];
     if (layer < lane.first || layer >= lane.end) return;
     std::vector<double> counts = exact_counts({lane.phone, mode}, slots);
-    if (counts.empty()) counts = sampled_counts(slots, lane, mode);
+    if (counts.empty()) counts = sampled_counts(slots, lane, mode, packets > 2 * block_.size());
     by_lane[index] = log_hazards_of(problem_.plain_code(layer), std::move(counts));
   });
   Column column((packets + 2) * quads(), Quad{} + kNeverFails);

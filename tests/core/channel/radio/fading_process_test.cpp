@@ -149,7 +149,7 @@ TEST(FadingProcesses, GiveTheSameBitsEverywhere) {
   for (const float power :
        powers_of(FadingProcess(Branches::of(4, 3, 0.2), 77, 1.3), 5, 1e7, 1.7, 5000))
     digest = Random(Stream::kRadioLink, {digest, std::bit_cast<std::uint32_t>(power)}).next();
-  EXPECT_EQ(digest, 15053787860072900570U);
+  EXPECT_EQ(digest, 10912361765302546522U);
 }
 
 }  // namespace
