@@ -69,10 +69,10 @@ def test_the_headroom_holds_under_each(layercast: Program, tmp_path: Path) -> No
 def test_a_sweep_and_its_runs_name_the_profile_that_phones_met(
     layercast: Program, browser: Browser, tmp_path: Path
 ) -> None:
-    file = write_scenario(tmp_path, ROAD.replace("sinr_db = 11", "sinr_db = 15"))
+    file = write_scenario(tmp_path, ROAD)
     options = (
         "--vary",
-        "group.road.fading.doppler_hz=5,100",
+        "group.road.sinr_db=20,11",
         "--simulate",
         "--out",
         tmp_path / "o",

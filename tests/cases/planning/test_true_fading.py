@@ -91,9 +91,9 @@ video.layer_kbps = [{sources * 4}]
 
 @case("V110")
 def test_the_risk_allows_for_packets_in_step_with_the_doppler_period():
-    true = true_failure(10, margin_db=2.7)
+    true = true_failure(10, margin_db=2.85)
     need(true > 0.01, "true fading keeps the promise")
-    risk = plan_for_even_packets(link(10, 2.7))["risk"]
+    risk = plan_for_even_packets(link(10, 2.85))["risk"]
     conclude(risk > 0.5, f"{true:.2%} of the blocks fail, at a risk of {risk:.2g}")
 
 
