@@ -57,13 +57,12 @@ def test_the_headroom_holds_under_each(layercast: Program, tmp_path: Path) -> No
     (group,) = layercast.json("plan", file)["groups"]
     assert group["profile"] == "flat"
     fallen = f"--set=group.road.sinr_db={20 - group['headroom']['sinr_db']}"
-    shares = {
-        each: layercast.json("plan", file, "--freeze", fallen, named(each))["with_bursts"]
-        for each in PROFILES
-    }
-    least = min(PROFILES, key=lambda each: shares[each]["groups"][0]["mean_success"])
-    assert least != "flat"
-    assert shares[least]["groups"][0]["mean_success"] == pytest.approx(0.96, abs=0.02)
+    shares: dict[str, float] = {}
+    for each in PROFILES:
+        truth = layercast.json("plan", file, "--freeze", fallen, named(each))["with_bursts"]
+        shares[each] = truth["groups"][0]["mean_success"]
+    assert min(shares.values()) == pytest.approx(0.96, abs=0.02)
+    assert min(shares.values()) < shares["flat"]
 
 
 def test_a_sweep_and_its_runs_name_the_profile_that_phones_met(

@@ -6,7 +6,8 @@ function profilesMet(groups) {
   const met = groups.filter((group) => group.profile_is_open)
     .map(({ name, profile }) => `${profile} for ${name}`);
   return met.length === 0 ? ""
-    : ` The plan is for any delay profile, and phones met the one that needs most: ${met.join(", ")}.`;
+    : " The plan is for any delay profile, and phones met the one that needs most: " +
+      `${met.join(", ")}.`;
 }
 
 /** @param {RunReport} report @param {boolean} bySinr Which kind of group it draws. */

@@ -21,7 +21,7 @@ namespace layercast::inline scenario {
 namespace {
 
 constexpr std::size_t kBlocks = 4096;
-constexpr std::size_t kSlots = 2 * kWordSlots;
+constexpr std::size_t kSlots = std::size_t{2} * kWordSlots;
 
 // For each mode, how many of its slots each block hears.
 std::vector<std::vector<int>> sample_blocks(const Scenario& scenario, double coverage,

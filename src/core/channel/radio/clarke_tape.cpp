@@ -77,11 +77,8 @@ void transform(std::vector<Wave>& points, const Turns& turns) {
 std::vector<TapePoint> in_order_of_time() {
   constexpr double kLastLine = 1.0 * kTapePoints / kPointsInPeriod;
   static_assert(2 * (kLastLine + 1) < kPassPoints);
-  // No part comes near this, so the conversion rounds to the nearest.
-  constexpr std::int32_t kAbove = 1 << 15;
   const auto whole = [](double part) {
-    return static_cast<TapePoint>(static_cast<std::int32_t>(part * kTapeUnit + kAbove + 0.5) -
-                                  kAbove);
+    return static_cast<TapePoint>(static_cast<std::int32_t>(std::floor(part * kTapeUnit + 0.5)));
   };
   const Turns turns;
   std::vector<TapePoint> tape(kTapePoints);

@@ -168,7 +168,7 @@ FadingProcess process_of(const Fading& fading, const Antennas& antennas) {
                                           (own.count - 1) * own.other_scatter * own.other_scatter);
   const double of_field = 2 * mean * own.sight * own.first_scatter;
   const double diversity = (1 - own.sight) * (1 - own.sight) / of_square;
-  const int count = std::clamp(static_cast<int>(diversity + 0.5), 1, Antennas::kMost);
+  const int count = std::clamp(static_cast<int>(std::lround(diversity)), 1, Antennas::kMost);
   const double k = of_field / of_square / 2;
   // Their power varies more than the band's, and the BLER curve widens with it.
   const double variance = (1 + 2 * k) / count / ((1 + k) * (1 + k));

@@ -56,7 +56,8 @@ void SeatLosses::draw_spells(const Signal& signal, std::uint32_t turn, Random ra
   spells_.clear();
   for (std::uint32_t phone = 0; phone < kManyPhones; ++phone) {
     const std::uint32_t half = phone % kHalves;
-    const std::size_t lane = half * kWordLanes / 2 + turn * kBitsInTurn + phone / kHalves;
+    const std::size_t lane =
+        half * kWordLanes / 2 + std::size_t{turn} * kBitsInTurn + phone / kHalves;
     const std::optional<std::size_t> index = signal.seats[half / 2];
     if (!index) continue;
     Seat& seat = seats_[*index];
@@ -76,8 +77,8 @@ void SeatLosses::draw_spells(const Signal& signal, std::uint32_t turn, Random ra
                   : std::ranges::lower_bound(slots_ms_, end_ms) - slots_ms_.begin();
     }
   }
-  std::ranges::sort(
-      std::ranges::partition(spells_, [](const Spell& spell) { return spell.slot == 0; }));
+  const auto is_first = [](const Spell& spell) { return spell.slot == 0; };
+  std::sort(std::partition(spells_.begin(), spells_.end(), is_first), spells_.end());
   spells_.push_back({.slot = ~0U});
 }
 
