@@ -6,6 +6,7 @@
 
 #include "cli/plan_output.h"
 #include "cli/table.h"
+#include "core/channel/radio/propagation.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/probability/run_risk.h"
 #include "core/scenario/layer_limit.h"
@@ -135,7 +136,7 @@ std::string obstacle_text(const PlanReport& report) {
       lacks_a_mode |= !is_open_to(scenario, mode, group);
     const std::optional<RadioLink> radio = group.assumed.value_or(group.loss).radio;
     if (!radio) continue;
-    const double has = radio->seats->at(group.coverage);
+    const double has = radio->seats->at(group.coverage) + radio->propagation->gain_db();
     const double needs = std::ranges::min(radio->thresholds_db);
     seat = fmt::format(
         "The worst covered seat of {} has {:.1f} dB, and the sturdiest mode "
@@ -306,6 +307,30 @@ void print_layers(const PlanReport& report) {
     fmt::print("With budget = {}, phones would decode about {:.1f} times as fast.\n",
                report.cheaper->budget, report.cheaper->times_faster);
   }
+}
+
+void print_open_profiles(const PlanReport& report) {
+  if (report.if_named.empty()) return;
+  const Scenario assumed = as_assumed(report.scenario);
+  const bool offers_antennas = report.if_named.back().adds_an_antenna;
+  fmt::print(
+      "Assumed: any delay profile, and {}. Bitrates and seats are for the profile that needs most: "
+      "{}.\n"
+      "If you name {}, the smallest budget is about:\n",
+      offers_antennas ? "by default one antenna" : "the antennas given", profiles_met(assumed),
+      offers_antennas ? "them" : "it");
+  std::vector<Row> rows{{"fading.profile", "Slots", "MHz"}};
+  if (offers_antennas) rows.back().insert(rows.back().end(), {"With antennas = 2", "MHz"});
+  for (const std::string_view profile : kProfileNames) {
+    Row& row = rows.emplace_back(Row{std::string(profile)});
+    for (const NamedRadio& named : report.if_named) {
+      if (name_of(named.profile) != profile) continue;
+      row.insert(row.end(), {named.slots ? with_commas(*named.slots) : "none",
+                             mhz_text(assumed.mhz(named.slots))});
+    }
+  }
+  print_table(rows);
+  fmt::print("\n");
 }
 
 // Why the risk is not down to what the planner aims at.
@@ -525,6 +550,7 @@ void print_plan_text(const PlanReport& report) {
   fmt::print("\n");
   print_broadcast(report);
   fmt::print("\n");
+  print_open_profiles(report);
   if (report.sizes_vary && !assessment.limiting_group.empty()) print_peaks(report);
   if (report.sizes_vary) fmt::print("Over the whole run:\n");
   if (assessment.with_bursts)

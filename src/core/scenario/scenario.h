@@ -12,6 +12,7 @@
 #include "core/base/ranges.h"
 #include "core/channel/loss_model.h"
 #include "core/coding/code.h"
+#include "core/coding/header/sizes.h"
 #include "core/scenario/ladder.h"
 #include "core/scenario/limits.h"
 #include "core/timeline/timeline.h"
@@ -96,6 +97,10 @@ struct Coding {
   std::vector<std::uint32_t> packets;
   std::vector<std::uint8_t> modes;
   Bearers bearers = Bearers::kFree;
+  // kLayer saves up to 63 bytes of each packet, and a receiver all but one check for each layer. It
+  // is off, because one stranger's packet can then spoil a segment. Turn it on where nobody else
+  // can send. See journal/decisions/layer-signatures.md.
+  Signing signing = Signing::kPacket;
 };
 
 // A modulation and coding scheme. Slots are equally long in all of them.
@@ -104,6 +109,8 @@ struct Mode {
   std::uint32_t packet_bytes = 0;
   // The SINR for 10% BLER without fading.
   std::optional<double> sinr_db;
+  // It matters only under a delay profile, where more parity bridges more of the band.
+  std::optional<double> code_rate;
 };
 
 // Who is promised the target: each judged phone, or only a group's share of outcomes.
@@ -165,6 +172,8 @@ struct Carrier {
   std::optional<double> mhz;
   // Whether a standard gave the modes and the air. A run stores those, and not the standard.
   bool is_standard = false;
+  // What its subcarriers span, if a standard says so. A run stores that with each group's fading.
+  std::optional<double> band_mhz;
 
   // Rounded down.
   std::uint64_t slots_in(std::uint32_t ms) const;

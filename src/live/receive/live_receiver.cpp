@@ -8,14 +8,14 @@ namespace layercast::inline live {
 
 using namespace std::chrono_literals;
 
-LiveReceiver::LiveReceiver(Loop& loop, const LiveSession& session, const Descriptor& socket,
-                           std::string url, Callbacks callbacks)
+LiveReceiver::LiveReceiver(Loop& loop, const LiveSession& session, std::size_t stream,
+                           const Descriptor& socket, std::string url, Callbacks callbacks)
     : port_(loop, socket, url),
       url_(std::move(url)),
       callbacks_(std::move(callbacks)),
       last_used_(BootClock::now()),
       longest_silence_(from_seconds(2e-3 * session.frame.segment_ms) + 3s),
-      playout_(session, last_used_),
+      playout_(session, stream, last_used_),
       beat_(loop.every(5ms, [this] {
         read();
         complain_of_silence();
@@ -43,30 +43,26 @@ void LiveReceiver::read() {
     const std::optional<ByteView> datagram = port_.read();
     if (!datagram) break;
     const Instant now = BootClock::now();
+    const std::uint64_t verified = playout_.verified();
     playout_.hear(*datagram, now);
-    if (playout_.counts().used == counts_at_last_used_.used) continue;
+    if (playout_.verified() == verified) continue;
     counts_at_last_used_ = playout_.counts();
     last_used_ = now;
   }
   hand_on(playout_.advance(BootClock::now()));
 }
 
-void LiveReceiver::hand_on(const PlayoutNews& news) const {
-  for (const PlayedSegment& played : news.played) {
-    if (const std::optional<Clip> clip = unpacked_clip(played.bytes)) {
-      callbacks_.play(played.segment, *clip);
-    } else {
-      callbacks_.complain(
-          {"content", "the sender's segments are not the video of `layercast send`"});
-    }
-  }
+void LiveReceiver::hand_on(PlayoutNews news) const {
+  for (PlayedSegment& played : news.played) callbacks_.play(std::move(played));
   for (const ReceiveReport& report : news.reports) callbacks_.report(report);
 }
 
 void LiveReceiver::complain_of_silence() const {
   if (silence() < longest_silence_) return;
+  // No header names its session, so another's packets may count as any of these.
+  const auto others = [](const PacketCounts& its) { return its.rejected + its.late + its.used; };
   const char* cause =
-      playout_.counts().rejected > counts_at_last_used_.rejected
+      others(playout_.counts()) > others(counts_at_last_used_)
           ? "Other packets do, so the sender may have begun a new session: get its file again"
           : "If the sender is on air, name the interface with --interface, and check its ttl. A "
             "network without multicast needs a unicast address in its --to";

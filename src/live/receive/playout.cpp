@@ -3,31 +3,49 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/coding/header/packet_header.h"
+
 namespace layercast::inline live {
 
-Playout::Playout(const LiveSession& session, Instant now)
-    : decoder_(session.announcement),
+Playout::Playout(const LiveSession& session, std::size_t stream, Instant now)
+    : decoder_(session.announcement, stream),
+      signs_each_packet_(session.announcement.signs_each_packet),
       timeline_(session.timeline()),
       window_(session.announcement.window),
+      has_renditions_(session.announcement.streams[stream].renditions),
       listening_since_(now) {}
 
 void Playout::hear(ByteView datagram, Instant now) {
   std::vector<DecodedLayer> layers = decoder_.receive(datagram);
   const std::optional<HeardPacket>& packet = decoder_.last_heard();
-  if (!packet || packet->slot >= timeline_.slots() || packet->segment <= last_closed_) return;
-  if (!packet->is_verified && !held_.contains(packet->segment)) return;
+  if (!packet) return;
+  if (packet->is_verified) {
+    ++verified_;
+    newest_verified_ = std::max(newest_verified_, std::optional(packet->segment));
+  }
+  const std::uint32_t slot = first_slot_in(packet->phase, timeline_.slots());
+  if (slot >= timeline_.slots() || packet->segment <= last_closed_) return;
+  if (!is_trusted(*packet) && !held_.contains(packet->segment)) return;
 
   Held& held =
       held_.try_emplace(packet->segment, Held{now, {.segment = packet->segment}}).first->second;
   held.report.packets = std::min(held.report.packets + 1, timeline_.slots());
-  if (packet->is_verified)
-    held.start =
-        std::min(held.start, now - timeline_.start_of_slot(timeline_.run_slot({0, packet->slot})));
+  if (is_trusted(*packet))
+    held.start = std::min(held.start, now - timeline_.start_of_slot(timeline_.run_slot({0, slot})));
   if (layers.empty() || held.is_played || now > held.start + timeline_.deadline(0) + kGrace) return;
   held.report.rendition = layers.back().layer;
   held.report.decoded = now - held.start;
   held.is_best = layers.back().layer == layers.back().layers;
-  held.bytes = std::move(layers.back().bytes);
+  for (DecodedLayer& layer : layers) {
+    if (has_renditions_) held.layers.clear();
+    held.layers.push_back(std::move(layer.bytes));
+  }
+}
+
+// Where only layers are signed, nobody else sends. Yet one stray datagram must not end all play.
+bool Playout::is_trusted(const HeardPacket& packet) const {
+  return packet.is_verified || (!signs_each_packet_ && newest_verified_ &&
+                                packet.segment <= std::uint64_t{*newest_verified_} + window_);
 }
 
 PlayoutNews Playout::advance(Instant now, bool is_last) {
@@ -36,7 +54,7 @@ PlayoutNews Playout::advance(Instant now, bool is_last) {
     close_first(now, news);
   for (auto& [segment, held] : held_) {
     if (held.is_played) continue;
-    if (!held.is_best || !follows_played(segment)) break;
+    if (!held.is_best || leads_in(segment)) break;
     play(held, now, news);
   }
   return news;
@@ -47,7 +65,7 @@ bool Playout::is_over(std::uint32_t segment, const Held& held, Instant now) cons
   // A stale packet makes a segment seem to have begun late, and it must not hold up those after it.
   Instant start = held.start;
   for (const auto& later : held_) start = std::min(start, later.second.start);
-  const bool starts_player = !held.is_played && !follows_played(segment);
+  const bool starts_player = !held.is_played && leads_in(segment);
   return now >=
          start + timeline_.deadline(0) + kGrace + (starts_player ? kPlayerSlack : Duration());
 }
@@ -55,8 +73,11 @@ bool Playout::is_over(std::uint32_t segment, const Held& held, Instant now) cons
 void Playout::play(Held& held, Instant now, PlayoutNews& news) {
   held.is_played = true;
   held.report.played = now - held.start;
-  last_played_ = held.report.segment;
-  news.played.push_back({held.report.segment, held.report.rendition, std::move(held.bytes)});
+  const std::uint32_t segment = held.report.segment;
+  news.played.push_back(
+      {segment, held.report.rendition, std::move(held.layers), leads_in(segment)});
+  if (!follows_played(segment)) after_gap_ = segment;
+  last_played_ = segment;
 }
 
 void Playout::close_first(Instant now, PlayoutNews& news) {

@@ -3,68 +3,25 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <map>
+#include <mutex>
 #include <numbers>
+#include <span>
 
+#include "core/base/error.h"
 #include "core/base/portable_math.h"
-#include "core/channel/radio/true_fades.h"
+#include "core/channel/radio/fading_chain.h"
+#include "core/channel/radio/outage.h"
+#include "core/channel/radio/wideband.h"
 
 namespace layercast::inline channel {
 namespace {
 
-// The BLER is a half so far below the SINR for 10%, and 90% twice as far below.
-constexpr double kToHalfDb = 0.26;
-constexpr double kNever = 1e-9;
-
-// The table's margins, on either side of 0.
+// The tables' margins, on either side of 0.
 constexpr double kGridDb = 0.1;
 constexpr int kGridSteps = 800;
 
-double periods_per_ms(const Fading& fading) {
-  return std::min(fading.doppler_hz, Fading::kFastestHz) / 1000;
-}
-
-// A logistic curve in dB.
-double unfaded_loss(double margin_db) {
-  const double loss = 1 / (1 + 9 * portable_exp(portable_log(9) * margin_db / kToHalfDb));
-  return std::min(loss, 1 - loss) < kNever ? std::floor(loss + 0.5) : loss;
-}
-
-struct PoissonRace {
-  double wins = 0;
-  double ties = 0;
-};
-
-// How a Poisson count of mean y compares with one of mean k. It is the greater with chance
-// 1 - Q1(sqrt(2k), sqrt(2y)) for Marcum's Q, and the same with chance exp(-k - y) I0(2 sqrt(ky)).
-PoissonRace race(double y, double k) {
-  constexpr double kSureToWin = 600;
-  if (y > kSureToWin) return {.wins = 1};
-  PoissonRace sum;
-  double own = portable_exp(-y);
-  double other = portable_exp(-k);
-  double other_is_less = 0;
-  for (int count = 0; count <= y || own > 1e-17 * sum.wins; ++count) {
-    sum.wins += own * other_is_less;
-    sum.ties += own * other;
-    other_is_less += other;
-    own *= y / (count + 1);
-    other *= k / (count + 1);
-  }
-  return sum;
-}
-
-double blurred_k(const Fading& fading) {
-  // The BLER curve blurs a threshold as much as fading of this factor would.
-  constexpr double kCurveAsRicianK = 800;
-  return fading.rician_k / (1 + fading.rician_k / kCurveAsRicianK);
-}
-
-// Rice's distribution and level-crossing rate, at so many dB below the mean.
-Fades fades_below(double depth_db, double k) {
-  const double level = (k + 1) * portable_exp(-depth_db * std::numbers::ln10 / 10);
-  const PoissonRace odds = race(level, k);
-  return {odds.wins, std::sqrt(2 * std::numbers::pi * level) * odds.ties};
-}
+double from_db(double db) { return portable_exp(db * std::numbers::ln10 / 10); }
 
 // The inverse of the distribution of a drift's steps.
 class GaussianSteps {
@@ -95,76 +52,191 @@ class GaussianSteps {
   std::array<int, kParts> first_in_{};
 };
 
+// Takes a threshold, as a share of the mean power, to the level below which the stand-in's power
+// lies just as often as the band's effective one lies below that threshold.
+class LevelMap {
+ public:
+  LevelMap() = default;
+  // Beyond these quantiles, the ratio stays.
+  LevelMap(std::span<const double> effective_db, std::span<const double> stand_in_db) {
+    for (std::size_t at = 0; at < effective_db.size(); ++at) {
+      thresholds_.push_back(from_db(effective_db[at]));
+      ratios_.push_back(from_db(stand_in_db[at] - effective_db[at]));
+    }
+  }
+
+  double level_for(double threshold) const {
+    // For what the stand-in and the samples get wrong. See journal/decisions/true-fading.md.
+    constexpr double kAllowance = 1.015;
+    if (ratios_.empty()) return threshold;
+    threshold *= kAllowance;
+    const std::size_t above =
+        std::ranges::upper_bound(thresholds_, threshold) - thresholds_.begin();
+    if (above == 0 || above == ratios_.size())
+      return threshold * (above == 0 ? ratios_.front() : ratios_.back());
+    const double along =
+        (threshold - thresholds_[above - 1]) / (thresholds_[above] - thresholds_[above - 1]);
+    return std::lerp(thresholds_[above - 1] * ratios_[above - 1],
+                     thresholds_[above] * ratios_[above], along);
+  }
+
+ private:
+  std::vector<double> thresholds_;
+  std::vector<double> ratios_;
+};
+
+// For each of the tables' margins, the mean of `loss_at` over a Gaussian offset.
+std::vector<double> over_drift(double deviation_db, const auto& loss_at) {
+  constexpr double kDeviations = 5;
+  const auto reach = static_cast<int>(kDeviations * deviation_db / kGridDb);
+  std::vector<double> weights;
+  double all = 0;
+  for (int step = -reach; step <= reach; ++step) {
+    const double deviations = reach > 0 ? step * kGridDb / deviation_db : 0;
+    all += weights.emplace_back(portable_exp(-deviations * deviations / 2));
+  }
+  std::vector<double> losses;
+  for (int step = -kGridSteps - reach; step <= kGridSteps + reach; ++step)
+    losses.push_back(loss_at(step * kGridDb));
+  std::vector<double> means;
+  for (std::size_t first = 0; first + weights.size() <= losses.size(); ++first) {
+    double sum = 0;
+    for (std::size_t at = 0; at < weights.size(); ++at) sum += weights[at] * losses[first + at];
+    means.push_back(sum / all);
+  }
+  return means;
+}
+
+// Many groups have the same fading, whose samples take up to a tenth of a second.
+template <typename Value, typename Key>
+std::shared_ptr<Value> shared_by(const Key& key, const auto&... arguments) {
+  static std::mutex mutex;
+  static std::map<Key, std::weak_ptr<Value>> known;
+  const std::lock_guard lock(mutex);
+  std::erase_if(known, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<Value> value = known[key].lock();
+  if (!value) known[key] = value = std::make_shared<Value>(arguments...);
+  return value;
+}
+
 }  // namespace
+
+// Each has an entry for each mode under a delay profile, and else one for all.
+struct Propagation::Levels {
+  explicit Levels(BandQuantiles its) : quantiles(std::move(its)) {
+    for (std::size_t row = 1; row < quantiles.size(); ++row)
+      maps.emplace_back(quantiles[row], quantiles.front());
+    if (maps.empty()) maps.emplace_back();
+  }
+
+  double level_at(double margin_db, std::size_t mode) const {
+    constexpr double kFarDb = 200;
+    return maps[std::min(mode, maps.size() - 1)].level_for(
+        from_db(std::clamp(-margin_db - kToHalfDb, -kFarDb, kFarDb)));
+  }
+
+  BandQuantiles quantiles;
+  std::vector<LevelMap> maps;
+};
+
+struct Propagation::Tables {
+  explicit Tables(std::size_t modes) : mean_losses(modes) {}
+
+  MadeOnce<Levels> levels;
+  std::vector<MadeOnce<std::vector<double>>> mean_losses;
+};
 
 int SlowDrift::draw_step(Random& random) {
   static const GaussianSteps steps;
   return steps.at(random.uniform());
 }
 
-double Fading::ticks_per_ms() const { return 32 * periods_per_ms(*this); }
-
-Fades true_fades(const Fading& fading, double margin_db) {
-  return fades_below(margin_db + kToHalfDb, blurred_k(fading));
+double unfaded_loss(double margin_db) {
+  constexpr double kNever = 1e-9;
+  const double loss = 1 / (1 + 9 * portable_exp(portable_log(9) * margin_db / kToHalfDb));
+  return std::min(loss, 1 - loss) < kNever ? std::floor(loss + 0.5) : loss;
 }
 
-TwoStateChain Fading::chain_at(double margin_db) const {
-  constexpr double kRareInPeriod = 0.05;
-  const Fades fades = true_fades(*this, margin_db);
-  TwoStateChain chain{.clock = TwoStateChain::Clock::kMilliseconds,
-                      .bad_share = fades.share,
-                      .forget_rate = ticks_per_ms()};
-  if (std::min(fades.share, 1 - fades.share) < kNever) {
-    chain.bad_share = std::floor(fades.share + 0.5);
-    return chain;
+Propagation::Propagation(std::optional<Fading> fading, SlowDrift drift, Antennas antennas,
+                         std::vector<double> code_rates, const BandQuantiles& known)
+    : fading_(fading), drift_(drift), antennas_(antennas), code_rates_(std::move(code_rates)) {
+  if (!varies()) return;
+  ensure(!is_wide() || !code_rates_.empty());
+  Fading its = fading.value_or(Fading{.rician_k = HUGE_VAL});
+  process_ = shared_by<MadeOnce<FadingProcess>>(std::tuple(its, antennas));
+  its.doppler_hz = 0;
+  tables_ = shared_by<Tables>(std::tuple(its, antennas, code_rates_, drift.deviation_db, known),
+                              is_wide() ? code_rates_.size() : 1);
+  if (!known.empty()) tables_->levels.get([&] { return Levels(known); });
+}
+
+Propagation Propagation::with_chain(std::optional<Fading> fading, SlowDrift drift) {
+  Propagation propagation(fading, drift);
+  propagation.has_chain_ = true;
+  propagation.tables_ = std::make_shared<Tables>(1);
+  return propagation;
+}
+
+std::shared_ptr<const Propagation> Propagation::under(DelayProfile profile,
+                                                      const Antennas& antennas) const {
+  std::optional<Fading> fading = fading_;
+  if (fading) fading->profile = profile;
+  return std::make_shared<const Propagation>(fading, drift_, antennas, code_rates_);
+}
+
+double Propagation::gain_db() const {
+  return antennas_.each_has_the_sinr ? 10 * portable_log(antennas_.count) / std::numbers::ln10 : 0;
+}
+
+const FadingProcess& Propagation::process() const {
+  return process_->get(
+      [&] { return fading_ ? process_of(*fading_, antennas_) : FadingProcess({}, 0, 1); });
+}
+
+const Propagation::Levels& Propagation::levels() const {
+  return tables_->levels.get([&] {
+    return Levels(fading_ && is_wide() ? channel::band_quantiles(*fading_, antennas_, code_rates_)
+                                       : BandQuantiles());
+  });
+}
+
+const BandQuantiles& Propagation::band_quantiles() const { return levels().quantiles; }
+
+float Propagation::level_at(double margin_db, std::size_t mode) const {
+  return static_cast<float>(levels().level_at(margin_db, mode));
+}
+
+std::vector<double> Propagation::mean_losses(std::size_t mode) const {
+  if (!fading_) return over_drift(drift_.deviation_db, unfaded_loss);
+  if (has_chain_) {
+    return over_drift(drift_.deviation_db, [fading = *fading_](double margin_db) {
+      return fading_chain(fading, margin_db).bad_share;
+    });
   }
-  const double crossings = periods_per_ms(*this) * fades.per_period;
-  chain.forget_rate = std::min(chain.forget_rate, crossings / (fades.share * (1 - fades.share)));
-
-  // A slowed chain has fewer fades, so a layer with nothing to spare would meet none too often.
-  // Rare ones therefore begin as often as the BLER truly passes 10%, and keep their length.
-  const double rare = kRareInPeriod * periods_per_ms(*this);
-  const double slowed = chain.forget_rate * chain.bad_share;
-  if (slowed >= rare) return chain;
-  const Fades shallow = fades_below(margin_db, blurred_k(*this));
-  const double begins =
-      std::clamp(doppler_hz / 1000 * shallow.per_period / (1 - shallow.share), slowed, rare);
-  chain.forget_rate = std::min(chain.forget_rate - slowed + begins, ticks_per_ms());
-  chain.bad_share = begins / chain.forget_rate;
-  return chain;
+  // The dither is nearly Gaussian in dB too.
+  const double dither_db = process().dither_db();
+  return over_drift(std::sqrt(drift_.deviation_db * drift_.deviation_db + dither_db * dither_db),
+                    [&](double margin_db) {
+                      return outage(process().branches(), levels().level_at(margin_db, mode));
+                    });
 }
 
-Propagation::Propagation(std::optional<Fading> fading, SlowDrift drift)
-    : fading_(fading), drift_(drift) {
-  if (!drifts()) return;
-  constexpr double kDeviations = 5;
-  const auto reach = static_cast<int>(kDeviations * drift.deviation_db / kGridDb);
-  std::vector<double> weights;
-  double all = 0;
-  for (int step = -reach; step <= reach; ++step) {
-    const double deviations = step * kGridDb / drift.deviation_db;
-    all += weights.emplace_back(portable_exp(-deviations * deviations / 2));
-  }
-  std::vector<double> losses;
-  for (int step = -kGridSteps - reach; step <= kGridSteps + reach; ++step)
-    losses.push_back(loss_at(step * kGridDb));
-  for (std::size_t first = 0; first + weights.size() <= losses.size(); ++first) {
-    double sum = 0;
-    for (std::size_t at = 0; at < weights.size(); ++at) sum += weights[at] * losses[first + at];
-    mean_losses_.push_back(sum / all);
-  }
-}
-
-double Propagation::loss_at(double margin_db) const {
-  return fading_ ? fading_->chain_at(margin_db).bad_share : unfaded_loss(margin_db);
-}
-
-double Propagation::mean_loss_at(double margin_db) const {
-  if (!drifts()) return loss_at(margin_db);
+double Propagation::mean_loss_at(double margin_db, std::size_t mode) const {
+  if (!varies()) return unfaded_loss(margin_db);
+  if (has_chain_ && fading_ && !drifts()) return fading_chain(*fading_, margin_db).bad_share;
+  mode = std::min(mode, tables_->mean_losses.size() - 1);
+  const std::vector<double>& losses =
+      tables_->mean_losses[mode].get([&] { return mean_losses(mode); });
   const double place = std::clamp(margin_db / kGridDb + kGridSteps, 0.0, 2.0 * kGridSteps);
-  const std::size_t below = std::min(static_cast<std::size_t>(place), mean_losses_.size() - 2);
-  return std::lerp(mean_losses_[below], mean_losses_[below + 1],
-                   place - static_cast<double>(below));
+  const std::size_t below = std::min(static_cast<std::size_t>(place), losses.size() - 2);
+  return std::lerp(losses[below], losses[below + 1], place - static_cast<double>(below));
+}
+
+void Propagation::prepare() const {
+  if (!varies() || has_chain_) return;
+  clarke_tape<1>();
+  process();
+  levels();
 }
 
 }  // namespace layercast::inline channel
