@@ -1,7 +1,6 @@
 """The bugs that are open. Their tests are expected to fail."""
 
 OPEN = {
-    "Y17",
     "Z402",
     "Z600",
     "V478",
@@ -27,10 +26,7 @@ OPEN = {
     "P9",
     "S227",
     "V101",
-    "V231",
-    "V232",
     "V233",
-    "V234",
     "V235",
     "V12",
     "V120",
