@@ -128,6 +128,10 @@ They follow a packet from its plan to the verdict.
 | [Precedence](decisions/precedence.md) | Which outcome counts if a phone is reported twice |
 | [Witnessed starts](decisions/witnessed-starts.md) | How the towers date a host's start that is stuck or fails |
 | [Handshakes](decisions/handshakes.md) | Why hosts seek no spares while the towers are down, and what TLS resumption would gain |
+| [True fading](decisions/true-fading.md) | The tape that phones and planner share, and how close it is to a reference |
+| [A header of 16 bytes](decisions/lean-header.md) | The header, the trailer and the label |
+| [Signed layers](decisions/layer-signatures.md) | The switch that signs only each layer, and why not TESLA |
+| [Live video](decisions/live.md) | How it is cut, fitted, paced and played |
 | [Adding hosts](decisions/adding-hosts.md) | Why nodes accept any certified host |
 
 ## Measurements
