@@ -66,10 +66,11 @@ std::string toml_text(const Json& value) {
 class FitCommand : public Command {
  public:
   void declare(Options& options) override {
-    options.required("TRACE", files_, "The loss trace; several are spots of one venue");
-    options.required("--format", format_, one_of(kTraceFormatNames));
-    options.required("--interval-ms", interval_ms_,
-                     "The time between the trace's packets, or its rows of counts");
+    options.required("TRACE", files_,
+                     "A probe's record, a capture or a table; several are spots of one venue");
+    options.optional("--format", format_, "Of a table: " + one_of(kTraceFormatNames));
+    options.optional("--interval-ms", interval_ms_,
+                     "The time between a table's packets, or its rows of counts");
     options.optional("--column", column_,
                      "By heading or number from 1; for counts, as in sent=tx,received=rx");
     options.optional("--where", where_, "Read only the rows with this value, as in status=ok");
@@ -130,8 +131,8 @@ class FitCommand : public Command {
 
   // As a group would have them.
   Json trace_keys() const {
-    Json keys{{"file", files_.size() == 1 ? Json(files_.front()) : Json(files_)},
-              {"format", format_}};
+    Json keys{{"file", files_.size() == 1 ? Json(files_.front()) : Json(files_)}};
+    if (format_) keys["format"] = *format_;
     if (column_) keys["column"] = *column_;
     if (format_ == "counts" && column_ && column_->find('=') != std::string::npos)
       keys["column"] = pairs_in("--column", {*column_});
@@ -150,7 +151,7 @@ class FitCommand : public Command {
     if (joined_) keys["joined"] = *joined_;
     if (restarts_) keys["restarts"] = *restarts_;
     if (short_outages_) keys["short_outages"] = true;
-    keys["interval_ms"] = interval_ms_;
+    if (interval_ms_) keys["interval_ms"] = *interval_ms_;
     return keys;
   }
 
@@ -266,8 +267,8 @@ class FitCommand : public Command {
   }
 
   std::vector<std::string> files_, where_;
-  std::string format_;
-  double interval_ms_ = 0;
+  std::optional<std::string> format_;
+  std::optional<double> interval_ms_;
   std::optional<std::string> column_, skips_, empty_, surplus_;
   std::optional<double> slowest_rate_;
   std::optional<std::uint32_t> sent_, first_, wrap_bits_;

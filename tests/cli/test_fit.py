@@ -152,7 +152,9 @@ def test_each_option_reads_the_table_and_so_does_the_replay_line(
 @pytest.mark.parametrize(
     ("options", "message"),
     [
-        ("--format 1-is-lost", "--interval-ms is required"),
+        ("--format 1-is-lost", "--interval-ms: is missing"),
+        ("--interval-ms 20", "--format: is missing"),
+        ("", "A table needs `format`"),
         ("--format 1-is-lost --interval-ms 0", "--interval-ms: must be a number from"),
         ("--format 1-is-lost --interval-ms nan", "--interval-ms: must be a number from"),
         ("--format one-is-lost --interval-ms 20", "did you mean 1-is-lost?"),

@@ -9,6 +9,9 @@
 
 #include "core/base/error.h"
 #include "core/scenario/limits.h"
+#include "core/scenario/recordings/capture.h"
+#include "core/scenario/recordings/probe_record.h"
+#include "core/scenario/recordings/recorded_spots.h"
 #include "core/scenario/tables/intervals.h"
 #include "core/scenario/wording.h"
 
@@ -129,12 +132,11 @@ void refuse_pieces_of_a_walk(const std::vector<TraceFile>& files, double interva
 }
 
 TraceFile read_trace_file(const TableFile& file, const TraceOptions& options) {
-  constexpr std::array kCaptures{"\xd4\xc3\xb2\xa1", "\xa1\xb2\xc3\xd4", "\x4d\x3c\xb2\xa1",
-                                 "\xa1\xb2\x3c\x4d", "\n\r\r\n"};
-  if (std::ranges::count(kCaptures, file.text.substr(0, 4)) > 0) {
-    throw BadInput(file.name +
-                   ": is a packet capture; make a table of it with tshark -r FILE -d "
-                   "udp.port==PORT,rtp -Y rtp -T fields -e rtp.seq");
+  if (is_capture(file.text) || is_probe_record(file.text)) {
+    throw BadInput(
+        fmt::format("{}: is a {}, which says what it holds: give the file alone, with no "
+                    "`format` (--format) or other key",
+                    file.name, is_capture(file.text) ? "packet capture" : "probe's record"));
   }
   for (std::string_view rest = without_byte_order_mark(file.text); !rest.empty();) {
     const std::string_view line = take_line(rest);
@@ -144,6 +146,47 @@ TraceFile read_trace_file(const TableFile& file, const TraceOptions& options) {
                    R"(grep -oP 'seq=\K\d+(?=.* (ttl|hlim)=\d+\b(?!\D*\d{3}))')");
   }
   return read_trace_table(file, options);
+}
+
+using Spots = std::vector<std::pair<std::shared_ptr<const LossTrace>, RowCounts>>;
+
+void sort_best_first(Spots& spots) {
+  std::ranges::stable_sort(spots, {}, [](const auto& spot) {
+    return std::pair(spot.first->mean_loss(), spot.first->longest_outage());
+  });
+}
+
+TraceReplay replay_of(const Spots& spots, double interval_ms, std::vector<RowCounts>* logged) {
+  TraceReplay replay{.interval_ms = interval_ms};
+  for (const auto& [spot, its_counts] : spots) {
+    replay.spots.push_back(spot);
+    if (logged != nullptr) logged->push_back(its_counts);
+  }
+  return replay;
+}
+
+TraceReplay load_recordings(const std::vector<std::string>& paths, bool is_joined,
+                            InputFiles& inputs, std::vector<std::string>& notes,
+                            std::vector<RowCounts>* logged) {
+  std::vector<RecordedFile> files;
+  files.reserve(paths.size());
+  for (const std::string& path : paths)
+    files.push_back({path, inputs.read(path, kMaxTableFileBytes)});
+  const RecordedSpots recorded = read_recordings(files, notes);
+  Spots spots;
+  std::vector<std::uint8_t> walk;
+  std::string source;
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    std::ranges::copy(recorded.lost[index], std::back_inserter(walk));
+    source += (source.empty() ? "" : "; ") + paths[index];
+    if (is_joined && index + 1 < paths.size()) continue;
+    const RowCounts counts{std::ssize(walk), std::ranges::count(walk, 1)};
+    spots.emplace_back(
+        std::make_shared<const LossTrace>(std::exchange(walk, {}), std::exchange(source, {})),
+        counts);
+  }
+  sort_best_first(spots);
+  return replay_of(spots, recorded.interval_ms, logged);
 }
 
 }  // namespace
@@ -205,14 +248,26 @@ std::string column_name(const Setting& column) {
 }
 
 TraceRequest read_trace_request(const Setting& trace, const Path& directory) {
-  trace.allow_only({"file", "format", "interval_ms", "column", "where", "sent", "first",
-                    "wrap_bits", "replies", "totals", "joined", "skips", "empty", "restarts",
-                    "short_outages", "even_rows", "slowest_rate", "surplus", "late_polls"});
-  const auto format = static_cast<TraceFormat>(trace["format"].choice(kTraceFormatNames));
-  TraceRequest request{.directory = directory, .options = read_options(trace, format)};
+  const std::vector<std::string_view> keys{
+      "file",          "joined",    "format",       "interval_ms", "column",    "where", "sent",
+      "first",         "wrap_bits", "replies",      "totals",      "skips",     "empty", "restarts",
+      "short_outages", "even_rows", "slowest_rate", "surplus",     "late_polls"};
+  trace.allow_only(keys);
+  // All but the first two are a table's.
+  TraceRequest request{
+      .directory = directory,
+      .are_recordings = std::none_of(keys.begin() + 2, keys.end(), [&](std::string_view key) {
+        return static_cast<bool>(trace[key]);
+      })};
   for (const Setting& file : trace["file"].list(kMaxTraceFiles))
     request.files.push_back(file.text());
   if (trace["joined"]) request.joined = trace["joined"].flag();
+  if (request.are_recordings) return request;
+  if (!trace["format"])
+    trace["format"].refuse(
+        "is missing. A table needs it, and a probe's record or a capture needs only its file");
+  request.options =
+      read_options(trace, static_cast<TraceFormat>(trace["format"].choice(kTraceFormatNames)));
   const Setting interval = trace["interval_ms"];
   if (!interval)
     interval.refuse("is missing; give the time between the trace's packets, or its rows of counts");
@@ -232,6 +287,7 @@ TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
   }
   const bool is_joined = request.joined == true;
   if (is_joined) check_order_of_pieces(paths);
+  if (request.are_recordings) return load_recordings(paths, is_joined, inputs, notes, logged);
 
   std::vector<TraceFile> files;
   std::vector<std::string> sources;
@@ -256,15 +312,15 @@ TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
   if (rate == 0) rate = 1;
   move_presumed_losses(files);
 
-  TraceReplay replay{.interval_ms = request.interval_ms / rate};
-  if (replay.interval_ms < kMinIntervalMs || replay.interval_ms > kMaxIntervalMs) {
-    throw BadInput("the counts have a packet every " + to_text(replay.interval_ms) +
+  const double interval_ms = request.interval_ms / rate;
+  if (interval_ms < kMinIntervalMs || interval_ms > kMaxIntervalMs) {
+    throw BadInput("the counts have a packet every " + to_text(interval_ms) +
                    " ms; interval_ms is the time that one row covers");
   }
   std::vector<std::uint8_t> walk;
   std::string source;
   RowCounts counts;
-  std::vector<std::pair<std::shared_ptr<const LossTrace>, RowCounts>> spots;
+  Spots spots;
   for (std::size_t i = 0; i < files.size(); ++i) {
     const std::size_t join = walk.size();
     std::ranges::copy(at_rate(files[i], rate), std::back_inserter(walk));
@@ -284,20 +340,14 @@ TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
         std::make_shared<const LossTrace>(std::exchange(walk, {}), std::exchange(source, {})),
         std::exchange(counts, {}));
   }
-  std::ranges::stable_sort(spots, {}, [](const auto& spot) {
-    return std::pair(spot.first->mean_loss(), spot.first->longest_outage());
-  });
+  sort_best_first(spots);
   if (options.format == TraceFormat::kCounts && spots.back().second.lost > 0) {
     notes.push_back(fmt::format(
         "counts do not show when in a row's {} ms its packets were lost. The replay assumes one "
         "outage, which costs most. Shorter rows, or sequence numbers, may need a smaller budget.",
         to_text(request.interval_ms)));
   }
-  for (const auto& [spot, its_counts] : spots) {
-    replay.spots.push_back(spot);
-    if (logged != nullptr) logged->push_back(its_counts);
-  }
-  return replay;
+  return replay_of(spots, interval_ms, logged);
 }
 
 std::string describe_spot(const LossTrace& spot, const TraceReplay& replay) {

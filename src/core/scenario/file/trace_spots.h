@@ -27,6 +27,8 @@ struct TraceRequest {
   double interval_ms = 0;
   // The files are pieces of one walk, and make one spot. Unsaid, they must not look so.
   std::optional<bool> joined;
+  // No `format` is given, so they are probes' records or captures, which need no options.
+  bool are_recordings = false;
 };
 
 // As a Table takes it. Text is a heading wherever one fits, and a number is a position.
