@@ -284,7 +284,7 @@ TEST_F(Dealer, WithStandInsAMachineThatWasTimedAsSlowIsNoFullerThanOthers) {
   choice = {StandInUse::kAuto};
   add_machines(48, 5, 30'000);
   for (std::uint32_t slow = 0; slow < 6; ++slow)
-    machines[8 * slow].speed.costs.phone.cores *= 1.2 + 0.1 * slow;
+    machines[8UL * slow].speed.costs.phone.cores *= 1.2 + 0.1 * slow;
   const PhoneAssignment dealt = deal(5'000'000);
   EXPECT_GE(dealing.phones_that_fit, 5'000'000);
   for (std::uint32_t host = 0; host < hosts; ++host)
