@@ -34,10 +34,13 @@ def renditions(tmp_path: Path) -> list[Path]:
 
 
 @pytest.mark.needs(clock=True)
+@pytest.mark.parametrize("signed", ["packet", "layer"])
 def test_the_output_is_the_input_frame_for_frame_through_changes_of_quality(
-    studio: Studio, renditions: list[Path]
+    studio: Studio, renditions: list[Path], signed: str
 ) -> None:
+    studio.scenario.write_text(f'coding.sign = "{signed}"\n{studio.scenario.read_text()}')
     studio.open_session()
+    assert json.loads(studio.session.read_text())["signs_each_packet"] == (signed == "packet")
     receiver = studio.receive()
     sender = studio.start(*studio.send_words(*renditions))
     chance, heard = random.Random(1), iter(range(10**9))
