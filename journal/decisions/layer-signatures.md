@@ -25,6 +25,18 @@ A study reasoned these out, with CPU times summed from measured primitives, for 
 TESLA keeps its promise under attack only with 100 ms less of spread. That takes Kestrel from 965 slots to 991, and cancels its lead at a
 full MTU. A signed list of the packets' hashes needs as much redundancy as the layer, and saves little. So there are two settings.
 
+## What it gains
+
+Kestrel Arena at 965 slots, through the library, in three runs of 30 segments with 5% loss:
+
+| | Each packet | Each layer |
+|---|---|---|
+| kbit/s, with UDP and IPv4 | 8,562 | 8,077 |
+| Encoding a segment, ms | 25.3 to 28.6 | 1.8 to 2.0 |
+| Decoding a segment, ms | 28.4 to 32.0 | 1.4 to 1.5 |
+
+It saves no slots where a mode is a transport block, which [keeps room for the smallest layer](lean-header.md#what-a-transport-block-keeps-free).
+
 ## The design
 
 - **The signature is coded with the layer,** in shares behind the trailer's. It arrives exactly when the layer does, so the planner's odds

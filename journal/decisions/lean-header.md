@@ -25,6 +25,40 @@ A packet carried 64 bytes of header and 64 of signature. At MCS 4 only 297 of a 
 
 Each source packet has an equal share of the trailer behind its video, so no scenario's K changes, and neither does any plan.
 
+## What it gains, by itself
+
+| Kestrel Arena at 965 slots | Bytes for 1,000 of video | kbit/s, with UDP and IPv4 |
+|---|---|---|
+| Before | 1,156 | 8,924 |
+| Now | 1,109 | 8,562 |
+| With [signed layers](layer-signatures.md) | 1,046 | 8,077 |
+
+The last two are the library's real datagrams over 30 segments. The aim was 8,600. The smallest budgets of all twelve examples stayed
+the same to the slot, with a carrier's payloads held as they were.
+
+**A phone costs the same,** unless `packet_bytes` is a multiple of 64 or, for a small layer, just below one. The share then begins one line
+more. These are CPU microseconds for one more phone and segment, in three alternating runs on a busy machine:
+
+| Work | Before | After |
+|---|---|---|
+| Kestrel Arena | 19.8, 19.7, 18.4 | 19.5, 19.3, 19.3 |
+| A tight cell | 21.1, 21.4, 21.0 | 21.5, 20.9, 20.6 |
+| The measured venue | 3.4, 3.5, 3.5 | 3.7, 3.0, 3.8 |
+| Kestrel Arena with 1,024 bytes: seconds for 240,000 outcomes, planning included | 5.14, 5.06, 5.06 | 5.37, 5.50, 5.42 |
+
+So 17 lines for 16 cost 7%. We did not count the 56 other bytes of such a line as video, since that would change the scenario's K.
+
+## What a transport block keeps free
+
+A block must hold the datagram of any layer, and one of a single packet has the whole trailer in it. So a block keeps 100 bytes free, where
+a large layer uses 81, or 18 with signed layers. In a packet of 1,400 bytes that wastes 1.4%, or 6%.
+
+| Option | Why not |
+|---|---|
+| Size the payload by the scenario's smallest layer | Advice that lowers the bitrate would change the payload, and so be wrong. The library would have to pad smaller layers. |
+| Give every layer at least 8 packets | A small layer can lose more by that than all gain. |
+| Let a layer's bytes of video depend on its K | It is exact, and the one to build. K is the least for which K packets, each less its shares, hold the layer. The planner turns bytes into K in `problem.cpp` and `split.cpp`, and the cap and the tally do too. A stored plan would need each layer's own payload, so the checker changes with it. |
+
 ## The hash and the trailer
 
 The checksum lies among the bytes that it covers, in each packet's last line. The phones of a batch read the same strips.
