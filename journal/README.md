@@ -20,15 +20,15 @@ They follow a packet from its plan to the verdict.
 | [Prices](decisions/planner-prices.md) | Planning a whole match with one cost, one profile and one certificate |
 | [One estimator](decisions/one-estimator.md) | One certificate for runs of any sizes, and what stayed apart |
 | [The worst phone](decisions/worst-phone.md) | Which phases and offsets a bound holds for, and what its 99.9% covers |
-| [Each segment](decisions/each-segment.md) | A certificate for each segment, and `shed_peaks` |
 | [SINR](decisions/sinr.md) | How a seat's SINR, fading and drift become losses in each mode |
+| [True fading](decisions/true-fading.md) | The tape that phones and planner share, and how close it is to a reference |
 | [Carrier](decisions/carrier.md) | Where the thresholds of LTE come from, how bearers are fixed, and what unicast pays for |
 | [Tables](decisions/tables.md) | Reading only what the user named, and the recipes for recording a trace |
 | [The shuffled code](decisions/shuffled-code.md) | Sparse rows whose odds depend only on a count: the prototype, the proof and its traps |
 | [Its decoder](decisions/shuffled-decoder.md) | A complete solver, what tuning gained and did not, and the roofline |
 | [The checksum](decisions/checksum.md) | A hash with a proved bound: its proof, its roofline and its rivals |
-| [Cohorts](decisions/cohorts.md) | Spreading the phones' work over the segment |
 | [Stalled cores](decisions/stalled-cores.md) | Playing a cohort again, the evidence for it, and the head start |
+| [Stand-ins](decisions/stand-ins.md) | Who decides which host plays a lost or slow host's phones, and what real runs showed |
 | [The lead](decisions/lead.md) | Sending the feed ahead of the air, towers' reports, and why datagrams stay |
 | [Datagrams](decisions/datagrams.md) | Whether the stream travels by TCP, SRT or our own datagrams |
 | [Ledgers](decisions/store-ledgers.md) | Recovering the store from our own records, and not from etcd's files |
@@ -128,10 +128,14 @@ They follow a packet from its plan to the verdict.
 | [Precedence](decisions/precedence.md) | Which outcome counts if a phone is reported twice |
 | [Witnessed starts](decisions/witnessed-starts.md) | How the towers date a host's start that is stuck or fails |
 | [Handshakes](decisions/handshakes.md) | Why hosts seek no spares while the towers are down, and what TLS resumption would gain |
-| [True fading](decisions/true-fading.md) | The tape that phones and planner share, and how close it is to a reference |
 | [A header of 16 bytes](decisions/lean-header.md) | The header, the trailer and the label |
 | [Signed layers](decisions/layer-signatures.md) | The switch that signs only each layer, and why not TESLA |
 | [Live video](decisions/live.md) | How it is cut, fitted, paced and played |
+| [Probes](decisions/probe.md) | Measuring a venue, and reading records and captures |
+| [Guest receivers](decisions/guest-receivers.md) | How a host plays other hosts' phones without costing its own |
+| [Counting guests](decisions/counting-guests.md) | What a verdict means once others have played a host's phones |
+| [Cohorts](decisions/cohorts.md) | Spreading the phones' work over the segment |
+| [Each segment](decisions/each-segment.md) | A certificate for each segment, and `shed_peaks` |
 | [Adding hosts](decisions/adding-hosts.md) | Why nodes accept any certified host |
 
 ## Measurements

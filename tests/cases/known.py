@@ -1,7 +1,6 @@
 """The bugs that are open. Their tests are expected to fail."""
 
 OPEN = {
-    "Z402",
     "Z600",
     "V478",
     "V455",
