@@ -20,6 +20,8 @@ using Cards = std::vector<std::uint32_t>;
 
 // Below this share of the least room, the deal does not follow the noise of a measurement.
 constexpr double kEvenlyDealtShare = 0.5;
+// With stand-ins, a crowd that takes this share of its room may be all that two machines are given.
+constexpr double kEvenlyDealtWithStandIns = 0.2;
 
 // How full a machine may be while others can take what it has no time for: as full as if it had to
 // leave room for the loss of a tenth.
@@ -268,7 +270,8 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
   }
 
   double fit = std::min(std::reduce(room.begin(), room.end()), 1e9);
-  if (fit > 0 && phones > kEvenlyDealtShare * least_room * taking_part) {
+  const double evenly_dealt = can_mend_timings ? kEvenlyDealtWithStandIns : kEvenlyDealtShare;
+  if (fit > 0 && phones > evenly_dealt * least_room * taking_part) {
     cards = cards_in_proportion(phones, room);
   }
   if (cards != Cards(hosts, 1)) dealing.deal = std::make_shared<const Deal>(std::move(cards));
@@ -305,7 +308,18 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
   static_cast<Shortage&>(dealing) =
       fit == 0 && refusal ? *refusal
                           : Shortage{limit_of(scenario, machines, fit), "more or faster hosts"};
+  const double fit_without_a_loss = dealing.phones_that_fit;
   leave_spare_room(dealing, machines, choice);
+
+  // A backlog must drain also on the machines that are left.
+  const double after_the_loss = fit_without_a_loss / std::max(dealing.phones_that_fit, 1U);
+  for (std::size_t index = 0; can_mend_timings && index < machines.size(); ++index) {
+    if (machines[index].hosts.empty()) continue;
+    const double seats = after_the_loss * assignment.seats(machines[index].hosts.front());
+    const Tenants tenants = tenants_with(index, std::min<double>(seats, phones));
+    dealing.extra_head_start =
+        std::max(dealing.extra_head_start, extra_head_start_on(machines[index], scenario, tenants));
+  }
   return dealing;
 }
 

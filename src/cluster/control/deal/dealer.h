@@ -29,9 +29,9 @@ struct Dealing : Shortage {
 };
 
 // Of the cluster's `hosts`, those on none of the machines are left out. The others get equal shares
-// while that leaves each half of its room, and otherwise shares in proportion to their room. A
-// crowd that does not fit is dealt all the same. With stand-ins, it fits only if it outlives the
-// loss that was chosen.
+// while that leaves each half of its room, or four fifths with stand-ins, and otherwise shares in
+// proportion to their room. A crowd that does not fit is dealt all the same. With stand-ins, it
+// fits only if it outlives the loss that was chosen.
 Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t receivers_per_host,
                     std::span<const ClusterMachine> timed, const StandInChoice& choice = {});
 

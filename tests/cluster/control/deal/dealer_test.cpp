@@ -348,6 +348,18 @@ TEST_F(Dealer, OfAFewMachinesOneMayBeLostAndAnotherTimedByLuck) {
   EXPECT_NEAR(dealing.sure_share, 0.75, 0.001);
 }
 
+TEST_F(Dealer, TheCrowdFittedToTwoUnequalMachinesFollowsTheirRoomAndHasAHeadStart) {
+  choice = {StandInUse::kAuto};
+  add_machines(1, 1, 30'000);
+  add_machines(1, 1, 60'000);
+  deal(1'000'000);
+  const PhoneAssignment dealt = deal(dealing.phones_that_fit * dealing.sure_share);
+  EXPECT_NEAR(1.0 * dealt.seats(1) / dealt.seats(0), 2, 0.1);
+  EXPECT_EQ(dealing.extra_head_start, 1s);
+  deal(2000);
+  EXPECT_EQ(dealing.extra_head_start, 0s);
+}
+
 TEST_F(Dealer, OneMachineCannotSurviveItsLossButItsHostsCan) {
   add_machines(1, 32, 20'000, 100);
   choice = {StandInUse::kAuto, 0.33};
