@@ -1,6 +1,6 @@
 # V101: A machine that slows after its timing misses while others have room
 
-Status: open
+Status: fixed
 Found by: a model's reading.
 
 ## How it showed
@@ -9,16 +9,17 @@ Found by: a model's reading.
 
 ## Cause
 
-Phones are dealt once. A machine with no other like it is judged by its own timing.
+Phones were dealt once, and no timing bounds a machine's later speed.
 
 ## Fix
 
-None yet. No timing bounds a machine's later speed, and halving every lone machine's room would refuse crowds that fit. Moving phones between hosts on air was not tried.
+Each host [probes its speed](../decisions/speed-probe.md) four times a second, and [stand-ins](../decisions/stand-ins.md) play what it has no time for. The head start covers the second that this takes.
+The crowd is [sized to leave them room](../decisions/spare-room.md).
 
 ## Cost
 
-None.
+On two machines, `--fit` takes half of the crowd that it did. From four on it takes more.
 
 ## Test
 
-Case V101, which is expected to fail.
+Case V101.
