@@ -1,6 +1,7 @@
 # Stand-ins: phones that outlive their machine
 
-This page is about who decides, and how orders travel. [The manual](../../docs/internals/stand-ins.md) walks through one fault.
+This page is about who decides, and how orders travel. [The manual](../../docs/internals/stand-ins.md) walks through one fault. Other pages tell how [guests are played](guest-receivers.md) and
+[counted](counting-guests.md), how a host [knows its speed](speed-probe.md), and how much [room a run leaves](spare-room.md).
 
 ## The problem
 
@@ -36,7 +37,7 @@ and it went, with the hosts' ranking of collectors and any link between collecto
 - A host that loses the feed or says goodbye keeps playing, and only stops claiming its phones. An outage of both towers then undoes no placement.
 - A slow home skips the seats that others have, and plays the rest as today. The plan had it play uncovered seats last, which needs a second order of play and gains nothing once they are covered.
 
-A host's speed is the median of three timings of a made-up cohort. It offers 95% of that, and sheds only above 100%.
+A host's speed is the median of its probe's last three figures. It offers 95% of that, and sheds only above 100%.
 
 ## What the simulation shows
 
@@ -88,7 +89,7 @@ Pieces gain nothing that this simulation can see. We keep them for the slack, si
 
 ### Limits
 
-- **All rests on the timings of a host's speed, and no real ones were taken.** Within 5% they are harmless. Within 10% a calm match still moves nothing, but the room shrinks, and a tenth's loss at 80%
+- **All rests on the timings of a host's speed.** [The probe's page](speed-probe.md) has real ones. Within 5% they are harmless. Within 10% a calm match still moves nothing, but the room shrinks, and a tenth's loss at 80%
   is no longer covered in time in 10 seeds of 50. If one timing in 100 is a stray, a calm run of 22 s moves 293 of 20,000 phones and loses no outcome. With one in 1,000 it moves 8.
 - A calm match on links that lose 1% of their messages moves 9 phones in that time, and at 5% it moves 166. Those are played twice for a moment.
 - Where no collector hears all hosts, 6% more phones moved than were lost. In 63 seeds of 100 some copies stayed, since no collector could release them until room ran short.
@@ -125,3 +126,25 @@ socket, once there are over about 1,000 hosts. Even then the reports' own cost m
 
 A host that [joins](../../docs/cluster.md#add-hosts) needed nothing new of the feed or the collectors, since both already took any certified host.
 The operator waits briefly for its last batch, although it owes none.
+
+## What real runs showed
+
+`bench/stand-in-trial` rehearses Kestrel Arena on 100 hosts of one machine, with `--stand-ins always --fit --survive 0.34`. It compares every outcome with `simulate`.
+Each row is one run of 24 to 32 segments, on cores of its own beside other work, so the fitted crowds differ. All were `kept`, and no outcome of a host that was not struck differed.
+
+| Mishap | Cores | Phones | Outcomes stood in | Unlike `simulate` | Most segments out |
+|---|---|---|---|---|---|
+| 33 hosts are killed at once, for good | 10 | 75,000 | 618,750 | 0 | 0 |
+| 33 are cut off for 8 s | 8 | 35,000 | 87,157 | 0 | 0 |
+| 33 stand still for 6 s | 8 | 37,000 | 81,445 | 8,465 | 1 |
+| All restart, five each second | 10 | 87,000 | 153,626 | 49,954 | 2 |
+
+**The first two rows are kinder than a lost machine.** A killed process closes its links, and so does a scenario's cut, which collectors notice at once. And the faults struck 0.3 s into a frame,
+when the last batch had just left and the open segment had 0.7 s to go. The pause is the row that must wait for silence. The checker's schedules have hosts that vanish.
+A local run also knows that it killed a host, so nothing is in doubt. The dead hosts' cores go to the others here, but no host offers more than its first share.
+
+**The rolling restart first left 17 of 2,900 phones out for three segments.** A host that restarts is too late for two blocks, and had not reported the one before. It claimed its phones again as soon as the last of those
+blocks opened. If their stand-in was restarted just then, nobody took its place, since the home seemed to carry them. Now a host claims nothing until that block's turn is over.
+The simulation could not have shown it, since its hosts have no blocks.
+
+The state machines and their messages needed no change for any of this.
