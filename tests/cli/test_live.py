@@ -103,6 +103,21 @@ def test_a_segment_that_is_too_large_keeps_its_lowest_rendition(
     assert [line["sent"] for line in lines_of(tmp_path / "sent")[3:]] == [[1, 2]] * 3, told
 
 
+@pytest.mark.needs(clock=True)
+def test_what_a_live_encoder_gives_at_its_end_is_all_sent_but_a_long_rush_is_not(
+    studio: Studio, tmp_path: Path
+) -> None:
+    one = ("--set=video.layer_kbps=[700]", "--set=group.near.target_layer=1", "--set=budget=150")
+    for seconds in 1.6, 8:
+        video = encode(tmp_path / f"{seconds}.ts", seconds, "-s", "160x90", "-crf", 40)
+        (tmp_path / "sent").unlink(missing_ok=True)
+        with subprocess.Popen(["cat", video], stdout=subprocess.PIPE) as rush:
+            told = studio.layercast(*studio.send_words("-"), *one, stdin=rush.stdout).stderr
+        sent = lines_of(tmp_path / "sent")
+        assert len(sent) + sum(line["skipped"] for line in sent) == seconds * 5
+        assert ("-re" in told) == any(line["skipped"] for line in sent) == (seconds == 8)
+
+
 def test_bad_input_is_named_with_its_cure(studio: Studio, tmp_path: Path) -> None:
     good = encode(tmp_path / "good.ts", 0.4, "-s", "160x90")
     sparse = encode(tmp_path / "sparse.ts", 1, "-g", 250)

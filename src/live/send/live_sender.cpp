@@ -11,6 +11,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// The most that an encoder is taken to hold back.
+constexpr Duration kLongestFlush = 5s;
+
 std::int64_t unix_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
 
 // The wall clock may be wrong, which only changes how many numbers are left out.
@@ -60,14 +63,7 @@ void LiveSender::complain(const Complaint& complaint) const {
 void LiveSender::step() {
   const Instant now = BootClock::now();
   gather(now);
-  if (waiting_ && !is_preparing_) {
-    Waiting segment = std::exchange(waiting_, std::nullopt).value();
-    if (!is_live_ || pacer_.admits(segment.since)) {
-      begin(std::move(segment), now);
-    } else {
-      skip();
-    }
-  }
+  if (!waiting_.empty() && !is_preparing_ && may_begin_first(now)) begin_first(now);
   for (std::size_t index = 0; index < inputs_.size(); ++index) {
     if (!parts_.inputs[index].is_file || gatherer_.wants(index)) inputs_[index].read_on();
   }
@@ -80,23 +76,37 @@ void LiveSender::step() {
     throw BadInput(
         "the input ended before its first key frame: it must be video in MPEG-TS, as from ffmpeg "
         "-f mpegts");
-  } else if (!waiting_ && !is_preparing_ && !pacer_.queue().next_due()) {
+  } else if (waiting_.empty() && !is_preparing_ && !pacer_.queue().next_due()) {
     loop_.stop();
   }
 }
 
 void LiveSender::gather(Instant now) {
-  while (is_live_ || (!waiting_ && !is_preparing_ && pacer_.has_begun_all(now))) {
+  while (is_live_ || (waiting_.empty() && !is_preparing_ && pacer_.has_begun_all(now))) {
     std::optional<RenditionClips> clips = gatherer_.take(now);
     if (!clips) return;
-    if (waiting_) skip();
-    waiting_ = Waiting{*std::move(clips), now};
+    if (std::ssize(waiting_) > kLongestFlush / frame_ + 1) skip_first();
+    waiting_.push_back({*std::move(clips), now});
     last_gathered_ = now;
     has_begun_ = true;
   }
 }
 
-void LiveSender::skip() {
+// An encoder that ends gives all that it still holds at once. Those segments delay no others, so
+// one that comes too late is kept until a later one goes in its place.
+bool LiveSender::may_begin_first(Instant now) {
+  if (!is_live_ || gatherer_.is_finished()) return pacer_.has_begun_all(now);
+  for (std::size_t index = 0; index < waiting_.size(); ++index) {
+    Waiting& segment = waiting_[index];
+    if (std::exchange(segment.was_offered, true) || !pacer_.admits(segment.since)) continue;
+    for (; index > 0; --index) skip_first();
+    return true;
+  }
+  return false;
+}
+
+void LiveSender::skip_first() {
+  waiting_.pop_front();
   ++skipped_;
   complain({"skipped",
             "segments came faster than the air takes them, so the older ones are skipped. That "
@@ -104,7 +114,9 @@ void LiveSender::skip() {
             "file itself with --in"});
 }
 
-void LiveSender::begin(Waiting segment, Instant now) {
+void LiveSender::begin_first(Instant now) {
+  Waiting segment = std::move(waiting_.front());
+  waiting_.pop_front();
   is_preparing_ = true;
   const auto prepared = std::make_shared<Prepared>();
   worker_.submit(

@@ -9,7 +9,6 @@
 
 #include <deque>
 #include <functional>
-#include <optional>
 #include <vector>
 
 #include "cluster/net/worker.h"
@@ -63,6 +62,7 @@ class LiveSender {
   struct Waiting {
     RenditionClips clips;
     Instant since;
+    bool was_offered = false;  // To the pacer.
   };
   struct Prepared {
     SendReport report;
@@ -72,8 +72,9 @@ class LiveSender {
   void complain(const Complaint& complaint) const;
   void step();
   void gather(Instant now);
-  void skip();
-  void begin(Waiting segment, Instant now);
+  bool may_begin_first(Instant now);
+  void skip_first();
+  void begin_first(Instant now);
   // On the worker.
   Prepared prepare(std::uint32_t segment, const RenditionClips& clips);
 
@@ -86,7 +87,7 @@ class LiveSender {
   Gatherer gatherer_;
   Pacer pacer_;
   PacedSocket air_;
-  std::optional<Waiting> waiting_;
+  std::deque<Waiting> waiting_;
   bool is_preparing_ = false;
   bool has_begun_ = false;
   Instant last_gathered_;
