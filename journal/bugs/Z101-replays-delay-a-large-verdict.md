@@ -13,5 +13,6 @@ The operator's 8 cores replayed the 60 million outcomes of the 80 lost cores. Th
 
 ## Why it is open
 
-[Replay](../decisions/replay.md) has the options. Other hosts that stand in for the lost ones would leave only two segments to replay.
+[Replay](../decisions/replay.md) has the options. [Stand-ins](../decisions/stand-ins.md) now leave at most two segments to replay, while they have room.
+That crowd was forced and would have left them little, so the delay remains where more is lost than `--survive` allowed for, or with `--stand-ins never`.
 It has no case, since it is a matter of speed and needs that crowd.
