@@ -27,6 +27,9 @@ Nothing that a guest does can reach a home, but for the one cohort that it has b
 
 A home that has said nothing for an eighth of a block's time stands still, and is not counted. One that crawls is counted, and keeps one guest receiver waiting.
 
+To see it work, one of two hosts with 55,000 phones each was killed. The other's receivers were kept to one core, of which the dealer knew nothing, so it took far more guests than it could play.
+Over ten segments of Kestrel Arena it played all 550,000 outcomes of its own, and 98,665 of guests. None of either was late. That is one run.
+
 Homes go first even with a later segment. The plan let a guest of an earlier one pass them. That only matters while guests catch up, and it would spend the homes' backlog on segments that are allowed to be lost.
 
 ## The list
@@ -72,7 +75,8 @@ So no cohort begins in the last 20 ms and two cohorts' time, or the last quarter
 
 The plan made it able "while its receivers are ready". One killed receiver of thousands would then have moved the whole host. Now they must only have started once.
 
-A host that starts on air skips the segment in progress. With segments over 5 s long, its stand-ins would be released before that segment opened, and nobody would play it. So it claims nothing until then.
+A host that starts on air skips the segment in progress. With segments over 5 s long, its stand-ins would be released before that segment opened, and nobody would play it. So it claims nothing
+until that segment's turn is over. We first waited only for its opening. In a rolling restart of 100 hosts, 17 phones were then out for three segments, since their stand-in restarted too and nobody replaced it.
 
 A guest receiver that is stopped, or does not start, makes the host shed its guests and nothing else. A single crash is over before two timings have seen it, and moves nobody.
 
