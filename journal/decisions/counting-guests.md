@@ -55,3 +55,22 @@ The judge ranks each phone's stored reports itself, in `judge/precedence.py`, an
 and none of its home's. So a paused stand-in can have no timely guest, and a dead home excuses no late one.
 
 Whether there was room is for a schedule to know. So phones that are out too long, or move without need, are figures that a schedule forbids or demands.
+
+### What the schedules showed
+
+All have `--stand-ins always`, a small crowd and segments of 1 s, and ran once or twice on 3 or 4 cores.
+
+| Mishap | Most segments out |
+|---|---|
+| A machine vanishes, or a third of twelve | 1, in doubt |
+| The guests' receivers are killed | 1 |
+| A goodbye, a cut, a zone's cut, a pause, restarts in turn, kills beside lost or half-connected collectors, a newcomer as the last host | 0 |
+| None | 0, and no phone moved |
+
+A kill costs nothing here, since links close at once and these crowds take milliseconds. With two hosts of three killed at the crowd that `--fit` gives, the survivor
+played about half of their phones, and the rest were `down`. No outcome was late.
+
+They found no fault in the product, and one in the judge. A batch only claims its excuse, so the judge took a cut-off home's decode for present, and demanded that it count.
+
+**A late try beside a timely guest is hard to bring about.** A stopped receiver is absent, and a starved one mostly begins nothing. Only the cohort in which a time slice ends is late.
+The first schedule had two such cohorts, which is too near luck. With dearer phones, three receivers and a longer fault it has six.
