@@ -67,6 +67,11 @@ empties the top one and asks for a certificate again.
 
 After a skip the limit is 50 ms until a segment goes, since the viewer has a gap anyway. Within a segment the packets keep the plan's spacing.
 
+An encoder with a lookahead gives up to a second at once as it ends. That looked like the rush after a stall, and cost three of four tried encoders their last segment.
+So a segment that is too late is dropped only once a later one goes.
+
+Packets are signed as they leave. Signing a whole segment first made it wait 108 ms at 21 Mbit/s, and 25 ms at 5. It now waits 8 and 3 ms.
+
 Numbers follow the time, and skipped segments take none. If they did, a burst after a stall could push a segment that is still on air out of the decoders' window.
 
 ## When a segment is due
@@ -79,8 +84,47 @@ The sender's grid moves, so a receiver cannot keep one.
 | The sender stamps the start into the segment | It must guess how long encoding takes. A rehearsal's packets have no such stamp. |
 | **Each signed packet's slot, and the timeline from the session** | The header must go on naming the slot |
 
-A player starts its clock with the first segment. If that came early, the first one that waits for its deadline would be an underrun. So the first, and the
-first after a gap, is held until 40 ms past its deadline. Others go as soon as their top rendition is whole.
+## Feeding a player
+
+Segments come in lumps: the top rendition as soon as it is whole, and a lower one at its deadline. A player starts its clock with the first, and reads ahead: mpv by
+200 ms of sound, and by a picture for each thread of its decoder. So the first segment that takes until its deadline finds it dry.
+
+| Option | mpv | Delay at the output |
+|---|---|---|
+| Hold the first segment for 40 ms more | It buffers once for 1.1 s, and keeps that delay | Within the aim |
+| [Hold it for 400 ms](../patches/live-closed-gaps.patch) | No buffering, in one run of 30 s. Sixteen threads would need 640 ms. | 400 ms over, after each gap too |
+| Pace all pictures, always | Not built. A player would have no margin, ever. | Always the worst case |
+| **Pace the pictures for 3 s, at the start and after a gap** | No buffering, with 16 threads | Within the aim |
+
+My guess that some fixed slack would do was wrong, since each player needs its own. A segment's k-th picture left the encoder k pictures later, so handing it over that much
+later costs no delay. The player then meets an ordinary live stream, and takes the buffer that it needs: VLC took 1,040 ms, and ffplay about as much. Later lumps only come earlier.
+
+**Gaps are closed in the timestamps.** With the gap left in, mpv said "Invalid audio PTS", and its picture raced for some seconds. Closing them also removed the muxer's
+rules for leaps of the encoder's clock. A recording is then shorter than the broadcast, and `--stats` tells where.
+
+## HLS
+
+| Option | Against |
+|---|---|
+| A playlist for each rendition | The air chooses the quality, and a player that chose would stall |
+| A discontinuity at each change of quality | Not needed: hls.js and Chromium follow the new picture size in the stream |
+| One entry for each segment | With segments of 200 ms and ffmpeg's lumps of sound of 350 ms, hls.js stood at its fourth picture, and Chromium's own player showed 23 in 10 s |
+| **One playlist, in entries of 900 ms or more** | Nothing, since a playlist's target duration is at least a second anyway |
+
+The first test of the page passed in spite of that stall, after 30 s, since it only counted pictures. It now wants four seconds buffered in one piece.
+
+Debian has no HLS player. Chromium and Safari have their own, and Firefox has none. Making `npm` a build dependency would add hundreds of packages, so `make` fetches hls.js, by its
+hash, only where npm is there. The server is the one that the live report has.
+
+## A rehearsal on a real network
+
+| Option | Against |
+|---|---|
+| Towers send UDP themselves | Two would double the packets, or need an election. Each would need the secret key. |
+| Decode the feed, and encode it again with the library | Those would be other packets than the crowd's |
+| **Read both towers' feeds with the operator's keys, and sign each packet as it leaves** | Twice the feed's rate to one machine, and `send` itself has no standby |
+
+With both streams there is no failover to get wrong. The time comes as a host's does. Imported video is in MP4 or Matroska, so `receive` runs FFmpeg once for each segment.
 
 ## The state file
 
@@ -94,54 +138,40 @@ A state is used only if it gives the very same session. With another budget, run
 ## Figures
 
 `unshare -rn python3 bench/live_trial.py FOLDER --seconds N` sends `examples/live.toml` from a live FFmpeg 5.1. Three receivers have a namespace each,
-real multicast, and seeded fades of 20 ms. The encoder, the relay and all four programs shared two cores. Each row is one run.
+real multicast, and seeded fades of 20 ms. The encoder, the relay, all four programs and any players shared three cores. The delay is that of the worst picture. Each row is one run.
 
-| Segments | Run | Target reached at 2%, 15% and 35% loss | Planned, for the same three | Plan's delay | Worst delay |
-|---|---|---|---|---|---|
-| 1,000 ms, budget 470 | 269 segments | 269, 269, 267 | 99.96%, 99.62%, 99.57% | 3,000 ms | 3,084 ms |
-| 200 ms, budget 130 | 1,199 segments | 1,197, 1,195, 1,194 | 99.76%, 99.60%, 99.60% | 600 ms | **733 ms**; the worst seat's median is 620 |
-| 1,000 ms, budget 1,850, 21 Mbit/s | 19 segments | 19, 19, 19 | | 3,000 ms | **3,164 ms** |
+| Segments | Run | Target reached at 2%, 15% and 35% loss | Planned, for the same three | Plan's delay | Worst delay | Before late signing and pacing |
+|---|---|---|---|---|---|---|
+| 1,000 ms, budget 470 | 599 segments | 599, 599, 598 | 99.96%, 99.62%, 99.57% | 3,000 ms | 3,060 ms | 3,084 ms |
+| 200 ms, budget 130 | 299 segments | 299, 297, 297 | 99.76%, 99.60%, 99.60% | 600 ms | 686 ms | 733 ms |
+| 1,000 ms, budget 1,850, about 20 Mbit/s | 39 segments | 39, 39, 39 | | 3,000 ms | 3,053 ms | 3,164 ms |
 
-- Every picture and every frame of sound that came out was one that went in. Memory was 15 to 17 MB for a receiver, after 25 s as after 270 s.
-- At 21 Mbit/s, sending took 17% of a core, and receiving 13% to 17%.
-- The aim was at most 100 ms over the plan's delay, and two rows miss it. At 21 Mbit/s a segment waits 108 ms to begin, against 25 ms at 5 Mbit/s. That
-  fits signing every packet before the first leaves. At 200 ms the wait was 33 ms in the median and 118 ms at worst, and its cause was not looked for.
+- The last column had two cores, so it is no fair pair. The first row had the header of 64 bytes.
+- Two misses in 299 are more than the 1.2 that are planned, and the run is too short to tell. An earlier one of 1,199 segments missed 2, 4 and 5.
+- Every picture and every frame of sound that came out was one that went in. A receiver held 17 to 18 MB after ten minutes, as after one.
+- At 20 Mbit/s, sending took 14% of a core, and receiving 10% to 13%.
+- At 200 ms a segment waits 28 ms in the median and 50 at most, against 3 ms at 1,000 ms. That fits the encoder's jitter, which drains by only 4 ms a segment. So the margin of
+  14 ms would not survive a jittery encoder or a slow disk.
 - An encoder that stood still for 2.4 s cost three segments, and left no delay. The first segment after the stall still went, 2.4 s stale.
-- A sender that was killed and started again kept its session, and no receiver was restarted.
 - A first run with 200 ms lost 3 segments of 149 at 35%. Its relay drew fades by when it read a packet, which bunches them on a busy core. It now uses
   the kernel's time of sending. The run was too short to show that this was the cause.
 
-### Players
+The worst seat fed three players with no screen or speaker, for the ten minutes, with 168 changes of picture size and one gap:
 
-mpv, with no screen or speaker, played through about 25 changes of quality with no underrun. Two things showed:
+| Player | What it told |
+|---|---|
+| mpv, with 16 threads | It buffered once, at the gap |
+| VLC 3.0 | Nothing late: its own buffer covered the gap. After an encoder's stall of 2.4 s it buffered once. |
+| ffplay | No warning, but it reports no underruns. In another run, of 50 s with no gap, its queue of sound was never empty. |
 
-| | As built | [With closed gaps and 400 ms of slack](../patches/live-closed-gaps.patch) |
-|---|---|---|
-| At the start | It buffers once for 1.1 s, after the first segment, and keeps that delay | No buffering |
-| After a gap | "Invalid audio PTS". The picture is out of step, and races for some seconds to catch up. | No warning |
+H.265 with Opus, MPEG-2 with MP2, and H.264 at 29.97 and 60 pictures a second with AC-3 and AAC came out frame for frame, from a live pipe.
 
-So my guess that 40 ms would do was wrong: mpv seems to want about 200 ms of sound ahead. The patch was tried once, for 30 s, and is probably the better design.
-It is not in, because the output then no longer has the encoder's timestamps, by which the trial measures delay, and the slack counts against the 100 ms.
-
-## What was run
-
-- The unit tests of `tests/live` and `tests/core/api`, `tests/cli/test_live.py`, the library's cases but for the multicast example's, clang-tidy and the linters.
-- The three fuzzers for 20 s each, under AddressSanitizer and UBSan, linked by hand and not through `.ci/fuzz`.
-- Once each, by hand: input from a pipe and from UDP, IPv6 multicast, the messages for the MTU and for a network with no multicast, and `examples/live.sh` into mpv.
-
-Never run: the rest of CI, so no test under a sanitizer, no package, no aarch64 and no FFmpeg 7; ffplay, VLC and OBS; H.265, MPEG-2, and sound other than AAC;
-scenarios with modes, `air`, a table of sizes, `capped` or `--best-effort`; a live encoder whose sizes keep needing certificates; a run of ten minutes.
-No test shows that the sync comes before the first packet. That rests on the order in `LiveSender::prepare`.
+Never tried: OBS, Firefox, Safari, FFmpeg 7, a real radio, and a live encoder whose sizes keep needing certificates.
 
 ## What is left
 
-1. Settle the gaps and the slack, with ffplay and VLC too.
-2. Sign packets as they become due, or on several cores, for the delay at high rates.
-3. `receive --http`. `LiveReceiver` gives each segment's clip to a callback, and each result of `Muxer::write` begins with the tables, so it can be one HLS segment.
-4. `send --cluster`. `Pacer` and `PacedSocket` take any timed packets, and `Playout` needs nothing from a payload. The session must say what the payload is.
-5. `probe`, on `UdpSender` and `listen_to`.
-6. Several streams in `send` and `receive`. The library and the session have them. Cameras whose key frames are out of phase need a rule.
-7. The header's slot is what `Playout` times by, and a session's format must rise with the header's.
-8. A receiver could read its session again when the file changes. A restart plans again, which a stored hint would spare.
-9. The last GOP of an input that stalls or is UDP waits for a key frame that may never come.
-10. For a release: the README's command and its index, the changelog, and the library's `SOVERSION`, which is now 0.8. `layers_sent()` of `coding/plan.h` is left with only tests as users.
+1. Several streams in `send`, which refuses them. Cameras whose key frames are out of phase need a rule.
+2. Several modes in `send`, which refuses them too. An address for each mode would let a network tell them apart.
+3. The last GOP of an input that stalls or is UDP waits for a key frame that may never come.
+4. A receiver could read its session again when the file changes. A restart plans again, which a stored hint would spare.
+5. `layers_sent()` of `coding/plan.h` has only tests as users.

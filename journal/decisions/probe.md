@@ -57,3 +57,19 @@ RTP is refused unless three quarters of the steps between neighbours are within 
 two bursts it says nothing, and the table reader's guess there is what gave 238 ms.
 
 None of this goes through the table reader. A `format` beside a record is refused, so that no key is silently ignored.
+
+## Figures
+
+`probe send` ran for 300 s with its defaults, on loopback, through a relay with seeded fades to four `probe record`. All shared one core, and the sender
+missed 62 of 60,000 turns. The video is 1 Mbit/s. Each row is one run.
+
+| Loss, and mean fade | Slots for the true channel | From the record | `fit`'s model |
+|---|---|---|---|
+| 2%, 20 ms | 138 | 135 | 1.9%, 16.6 ms |
+| 15%, 20 ms | 176 | 176 | 15.2%, 24.7 ms |
+| 35%, 20 ms | 249 | 253 | 35.4%, 28.9 ms |
+| 20%, 40 ms | 211 | 210 | 21.2%, 50.2 ms |
+
+The aim was within 10%. The missed turns left 299.7 s, which is just too short for a promise of 99%, so the manual says six minutes.
+
+Captures were tried only on files that the tests make, and not on one of tcpdump's or Wireshark's.
