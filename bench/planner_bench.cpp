@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/planner/planner.h"
+#include "core/planner/run/best_packets.h"
 #include "core/scenario/load.h"
 #include "core/scenario/source.h"
 #include "os/clock.h"
@@ -58,7 +59,7 @@ int main(int argc, char** argv) try {
   app.add_option("--segments", request.segments);
   app.add_option("--set", request.settings);
   CLI11_PARSE(app, argc, argv);
-  layercast::time_planner(layercast::load_scenario(request).scenario);
+  layercast::time_planner(layercast::load_with_best_packets(request).scenario);
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());
   return 1;

@@ -33,7 +33,7 @@ class BroadcastPlan {
   // What the user should know about the scenario, such as that a trace is too short.
   const std::vector<std::string>& notes() const;
 
-  // Slots for each segment.
+  // Slots for each segment. On a standard carrier a packet may take several.
   std::uint32_t budget() const;
   // The least that keeps the promises: peak_budget(), unless the scenario sets `shed_peaks`.
   // Nothing if no budget within the limits does.

@@ -59,17 +59,34 @@ double seconds_at(const Timeline& timeline, const Replay& replay, std::uint32_t 
   return to_seconds(timeline.start_of_slot(timeline.run_slot({replay.plan.segment, slot})));
 }
 
-Json block_json(const Timeline& timeline, const Replay& replay) {
+Range stated(const Scenario& scenario, Range slots) {
+  return {scenario.stated(slots.begin), scenario.stated(slots.end)};
+}
+
+RangeSet stated(const Scenario& scenario, const RangeSet& slots) {
+  RangeSet all;
+  for (const Range range : slots.ranges()) all.add(stated(scenario, range));
+  return all;
+}
+
+Json block_json(const Scenario& scenario, const Replay& replay) {
+  const Timeline timeline = scenario.timeline();
+  std::vector<std::uint64_t> offsets;
+  for (const std::uint64_t offset : timeline.offsets()) {
+    for (std::uint32_t later = 0; later < scenario.packet_slots(); ++later)
+      offsets.push_back(scenario.stated(offset) + later);
+  }
   return {{"first_slot_s", seconds_at(timeline, replay, 0)},
           {"last_slot_s", seconds_at(timeline, replay, timeline.slots() - 1)},
           {"deadline_s", to_seconds(timeline.deadline(replay.plan.segment))},
-          {"offsets", std::vector(timeline.offsets().begin(), timeline.offsets().end())}};
+          {"offsets", offsets}};
 }
 
-Json events_json(const Replay& replay) {
+Json events_json(const Scenario& scenario, const Replay& replay) {
   Json list = Json::array();
   for (const auto& [event, slots] : replay.event_slots) {
-    list.push_back({{"event", event + 1}, {"slots", {slots.begin, slots.end}}});
+    list.push_back({{"event", event + 1},
+                    {"slots", {scenario.stated(slots.begin), scenario.stated(slots.end)}}});
   }
   return list;
 }
@@ -252,12 +269,12 @@ class ExplainCommand : public Command {
     json.update(outcome_json(replayed.account.outcome));
     json["recorded"] = outcome_json(replayed.recorded);
     json["layers"] = layers_json(stream, replayed);
-    json["lost_slots"] = ranges_json(replayed.lost_slots);
-    json["shared_fade_slots"] = ranges_json(replayed.shared_fade_slots);
-    json["events"] = events_json(replayed);
-    json["missing_slots"] = ranges_json(replayed.missing_slots);
-    json["late_slots"] = ranges_json(replayed.late_slots);
-    json["block"] = block_json(scenario.timeline(), replayed);
+    json["lost_slots"] = ranges_json(stated(scenario, replayed.lost_slots));
+    json["shared_fade_slots"] = ranges_json(stated(scenario, replayed.shared_fade_slots));
+    json["events"] = events_json(scenario, replayed);
+    json["missing_slots"] = ranges_json(stated(scenario, replayed.missing_slots));
+    json["late_slots"] = ranges_json(stated(scenario, replayed.late_slots));
+    json["block"] = block_json(scenario, replayed);
     json["bytes_kept"] = bytes_kept_in(scenario, segment_);
     fmt::print("{}\n", json_text(json));
   }
@@ -277,23 +294,24 @@ class ExplainCommand : public Command {
           to_seconds(timeline.deadline(segment_)));
     }
     fmt::print("Its channel lost {} of {}, at most {} in a row.\n",
-               with_commas(replayed.lost_slots.count()),
-               counted(replayed.plan.allocation.schedule.size(), "slot"),
-               with_commas(longest_of(replayed.lost_slots)));
+               with_commas(scenario.stated(replayed.lost_slots.count())),
+               counted(scenario.stated(replayed.plan.allocation.schedule.size()), "slot"),
+               with_commas(scenario.stated(longest_of(replayed.lost_slots))));
     if (!replayed.shared_fade_slots.empty()) {
       fmt::print("Its whole group lost {} of those to shared fades.\n",
-                 with_commas(replayed.shared_fade_slots.count()));
+                 with_commas(scenario.stated(replayed.shared_fade_slots.count())));
     }
     for (const auto& [event, slots] : replayed.event_slots) {
       fmt::print("Event {} added its losses in {}.\n", event + 1,
-                 describe(RangeSet(slots), "slot"));
+                 describe(RangeSet(stated(scenario, slots)), "slot"));
     }
     if (!replayed.missing_slots.empty()) {
-      fmt::print("Its host never had {}.\n", describe(replayed.missing_slots, "slot"));
+      fmt::print("Its host never had {}.\n",
+                 describe(stated(scenario, replayed.missing_slots), "slot"));
     }
     if (!replayed.late_slots.empty()) {
       fmt::print("Its host got {} too late for some of its phones. The replay has them.\n",
-                 describe(replayed.late_slots, "slot"));
+                 describe(stated(scenario, replayed.late_slots), "slot"));
     }
     print_strips(timeline, replayed);
     print_layers(video, layers_json(video.streams[group.stream], replayed));

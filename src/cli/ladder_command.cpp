@@ -42,7 +42,7 @@ void print_ladder(const Scenario& scenario, const Scenario& given) {
     return video.streams.size() > 1 ? lead + video.streams[stream].name : "";
   };
   fmt::print("{}: a budget of {} carries up to\n\n", scenario.name,
-             counted(scenario.budget, "slot"));
+             counted(scenario.stated_budget(), "slot"));
   for (std::size_t stream = 0; stream < video.streams.size(); ++stream) {
     fmt::print("  layer_kbps = [{}]{}\n", fmt::join(video.ladder(stream).part_of(kbps), ", "),
                naming("  # ", stream));
@@ -115,11 +115,11 @@ class LadderCommand : public Command {
       refuse_at_the_limit(scenario);
     } else {
       announce(fmt::format("{}: a budget of {} keeps the promises at no bitrate.", scenario.name,
-                           counted(scenario.budget, "slot")));
+                           counted(scenario.stated_budget(), "slot")));
     }
     if (json_) {
       const Json json{{"name", scenario.name},
-                      {"budget", scenario.budget},
+                      {"budget", scenario.stated_budget()},
                       {"layer_kbps", highest ? Json(scenario.layer_kbps()) : Json()},
                       {"layer_bytes", or_null(highest)}};
       fmt::print("{}\n", json_text(json));

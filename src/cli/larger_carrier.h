@@ -12,6 +12,8 @@ namespace layercast::inline cli {
 // Each is the least that is enough by itself.
 struct LargerCarrier {
   std::optional<std::uint32_t> subframes;
+  // In steps of 5%, where the standard has no whole subframes.
+  std::optional<double> share;
   std::optional<std::uint32_t> mhz;
   // Whether the scenario has a `budget`, which would have to go.
   bool has_budget = false;

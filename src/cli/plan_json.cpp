@@ -65,17 +65,20 @@ Json headroom_json(const Headroom& room) {
 
 // The layer of each slot from the segment's start, with 0 for one that is idle or another
 // segment's.
-std::vector<std::uint8_t> schedule_over_span(const Timeline& timeline,
+std::vector<std::uint8_t> schedule_over_span(const Scenario& scenario,
                                              const Allocation& allocation) {
-  std::vector<std::uint8_t> schedule(timeline.span_slots());
+  const Timeline timeline = scenario.timeline();
+  std::vector<std::uint8_t> schedule(scenario.stated(timeline.span_slots()));
   for (std::uint32_t slot = 0; slot < timeline.slots(); ++slot) {
-    schedule[timeline.offsets()[slot]] = allocation.schedule[slot];
+    std::fill_n(&schedule[scenario.stated(timeline.offsets()[slot])], scenario.packet_slots(),
+                allocation.schedule[slot]);
   }
   return schedule;
 }
 
 void add_sharing(const PlanReport& report, const Sharing& sharing, Json& json) {
-  const Video& video = report.scenario.video;
+  const Scenario& scenario = report.scenario;
+  const Video& video = scenario.video;
   const std::vector<double> kbps = report.scenario.layer_kbps();
   for (std::size_t stream = 0; stream < video.streams.size(); ++stream) {
     json["streams"].push_back(
@@ -83,9 +86,9 @@ void add_sharing(const PlanReport& report, const Sharing& sharing, Json& json) {
          {"layer_kbps", video.ladder(stream).part_of(kbps)},
          {"renditions", video.streams[stream].renditions},
          {"air_share", sharing.streams[stream].share},
-         {"min_budget_alone", or_null(sharing.streams[stream].min_budget_alone)}});
+         {"min_budget_alone", or_null(scenario.stated(sharing.streams[stream].min_budget_alone))}});
   }
-  json["separate_budgets"] = or_null(sharing.separate_budgets());
+  json["separate_budgets"] = or_null(scenario.stated(sharing.separate_budgets()));
   json["sharing_saves"] = or_null(sharing.saved_by(report.assessment.min_budget));
   for (std::size_t layer = 0; layer < video.layers(); ++layer)
     json["layers"][layer]["stream"] = video.streams[video.stream_of(layer)].name;
@@ -110,17 +113,20 @@ void print_plan_json(const PlanReport& report) {
   const Assessment& assessment = report.assessment;
   Json json{{"name", scenario.name},
             {"feasible", assessment.feasible},
-            {"budget", scenario.budget},
+            {"budget", scenario.stated_budget()},
+            {"packet_slots", scenario.packet_slots()},
             {"air_kbps", assessment.air_kbps},
             {"spread_ms", scenario.spread().ms},
             {"protect", scenario.protect == Protect::kGroup ? "group" : "worst-phone"},
             {"air_share", scenario.timing().air_share()},
             {"layer_kbps", scenario.layer_kbps()},
             {"renditions", scenario.video.has_only_renditions()},
-            {"min_budget", or_null(assessment.min_budget)},
+            {"min_budget", or_null(scenario.stated(assessment.min_budget))},
             {"min_budget_kbps", or_null(assessment.min_budget_kbps)},
-            {"min_budget_at_promise", or_null(assessment.min_budget_at_promise)},
-            {"peak_budget", or_null(assessment.peak_budget)},
+            {"wire_kbps", or_null(assessment.wire_kbps)},
+            {"delay_ms", viewer_delay_ms(scenario)},
+            {"min_budget_at_promise", or_null(scenario.stated(assessment.min_budget_at_promise))},
+            {"peak_budget", or_null(scenario.stated(assessment.peak_budget))},
             {"guard", or_null(report.peaks.guard)},
             {"video_headroom", or_null(report.video_headroom)},
             {"limiting_group",
@@ -142,10 +148,10 @@ void print_plan_json(const PlanReport& report) {
   for (const NamedRadio& named : report.if_named) {
     json["if_named"].push_back({{"profile", name_of(named.profile)},
                                 {"antennas", named.adds_an_antenna ? Json(2) : Json()},
-                                {"min_budget", or_null(named.slots)},
+                                {"min_budget", or_null(scenario.stated(named.slots))},
                                 {"mhz", or_null(scenario.mhz(named.slots))}});
   }
-  json["cap"] = report.cap ? Json(cap_document(*report.cap)) : Json();
+  json["cap"] = report.cap ? Json(cap_document(scenario.stated(*report.cap))) : Json();
   json["trimmed"] = trimmed_json(scenario);
   if (report.sharing) add_sharing(report, *report.sharing, json);
   for (std::size_t part = 1; const EventPlan& plan : report.event_plans) {
@@ -154,16 +160,17 @@ void print_plan_json(const PlanReport& report) {
     const RunPart& its = assessment.parts[part++];
     json["planned_events"].push_back({{"events", events},
                                       {"segments", ranges_json(plan.segments)},
-                                      {"min_budget", or_null(its.min_budget)},
+                                      {"min_budget", or_null(scenario.stated(its.min_budget))},
                                       {"mean_kbps", its.mean_kbps}});
   }
   if (report.cheaper) {
-    json["cheaper_decoding"] = {{"budget", report.cheaper->budget},
+    json["cheaper_decoding"] = {{"budget", scenario.stated(report.cheaper->budget)},
                                 {"times_faster", report.cheaper->times_faster}};
   }
   if (const std::optional<SingleMode>& single = report.single_mode; !scenario.modes.empty()) {
-    json["best_single_mode"] = {{"mode", single ? mode_json(scenario, single->mode) : Json()},
-                                {"min_budget", single ? Json(single->min_budget) : Json()}};
+    json["best_single_mode"] = {
+        {"mode", single ? mode_json(scenario, single->mode) : Json()},
+        {"min_budget", single ? Json(scenario.stated(single->min_budget)) : Json()}};
   }
   if (const std::optional<Prediction>& truth = assessment.with_bursts) {
     json["with_bursts"] = {{"risk", truth->risk},
@@ -173,7 +180,9 @@ void print_plan_json(const PlanReport& report) {
   if (report.alternatives) json["would_fit"] = alternatives_json(*report.alternatives);
   if (report.alternatives && scenario.carrier && scenario.carrier->is_standard) {
     const auto offers = [](const LargerCarrier& larger) {
-      return Json{{"subframes", or_null(larger.subframes)}, {"mhz", or_null(larger.mhz)}};
+      return Json{{"subframes", or_null(larger.subframes)},
+                  {"share", or_null(larger.share)},
+                  {"mhz", or_null(larger.mhz)}};
     };
     json["would_fit"].update(offers(report.larger.has_budget ? LargerCarrier() : report.larger));
     if (report.larger.has_budget) json["would_fit"]["without_budget"] = offers(report.larger);
@@ -191,7 +200,7 @@ void print_plan_json(const PlanReport& report) {
   for (const char* key : {"cheaper_decoding", "best_single_mode", "with_bursts", "would_fit"})
     json.emplace(key, nullptr);
   for (Json& layer : json["layers"]) layer.emplace("seat_share", nullptr);
-  json["schedule"] = schedule_over_span(scenario.timeline(), report.shown.allocation);
+  json["schedule"] = schedule_over_span(scenario, report.shown.allocation);
   fmt::print("{}\n", json_text(json));
 }
 

@@ -61,7 +61,9 @@ void print_shed_targets(const Scenario& scenario, std::span<const Shedding> shed
 }  // namespace
 
 void print_peaks(const PlanReport& report) {
-  print_need_chart(report.peaks.needs, report.scenario.budget);
+  std::vector<std::uint32_t> needs = report.peaks.needs;
+  for (std::uint32_t& need : needs) need = report.scenario.stated(need);
+  print_need_chart(needs, report.scenario.stated_budget());
   print_shed_targets(report.scenario, report.peaks.shed);
   if (report.peaks.guard) {
     fmt::print(

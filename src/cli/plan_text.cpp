@@ -19,10 +19,15 @@ namespace {
 
 std::string rounded(double number) { return with_commas(std::llround(number)); }
 
-std::string slots_text(std::optional<std::uint32_t> slots, std::optional<double> kbps = {}) {
+std::string slots_text(const Scenario& scenario, std::optional<std::uint32_t> slots,
+                       std::optional<double> kbps = {}) {
   if (!slots) return "more than any budget";
-  if (!kbps) return counted(*slots, "slot");
-  return fmt::format("{} ({} kbit/s with headers)", counted(*slots, "slot"), rounded(*kbps));
+  const std::string text = counted(scenario.stated(*slots), "slot");
+  return kbps ? fmt::format("{} ({} kbit/s with headers)", text, rounded(*kbps)) : text;
+}
+
+std::string slots_cell(const Scenario& scenario, std::optional<std::uint32_t> slots) {
+  return slots ? with_commas(scenario.stated(*slots)) : "none";
 }
 
 // With several modes a budget has no rate of its own: fewer slots in faster modes may carry more.
@@ -53,9 +58,9 @@ std::string mhz_text(std::optional<double> mhz) {
   return *mhz < 100 ? fmt::format("{:.3g}", *mhz) : rounded(*mhz);
 }
 
-std::string carrier_text(const Scenario& scenario, std::uint32_t slots) {
+std::string carrier_text(const Scenario& scenario, std::uint32_t slots, std::uint32_t stated) {
   const std::optional<double> mhz = scenario.mhz(slots);
-  return fmt::format("{} ({}{} of the carrier)", counted(slots, "slot"),
+  return fmt::format("{} ({}{} of the carrier)", counted(stated, "slot"),
                      mhz ? mhz_text(mhz) + " MHz, " : "",
                      share_text(scenario.carrier_share(slots)));
 }
@@ -75,7 +80,7 @@ std::string leanest_modes_text(const Scenario& scenario, const Assessment& asses
   }
   if (others.empty() || !assessment.min_budget) return "";
   return fmt::format("The smallest budget sends {}. For that plan, add --set budget={}.\n",
-                     fmt::join(others, ", "), *assessment.min_budget);
+                     fmt::join(others, ", "), scenario.stated(*assessment.min_budget));
 }
 
 std::string needs_text(const PlanReport& report) {
@@ -84,17 +89,18 @@ std::string needs_text(const PlanReport& report) {
   if (assessment.limiting_group.empty()) return "No group is promised anything.\n";
   const std::string peak =
       report.sizes_vary ? fmt::format("Peak budget: {}, for segment {} to keep {} by itself.\n",
-                                      slots_text(assessment.peak_budget),
+                                      slots_text(scenario, assessment.peak_budget),
                                       assessment.limiting.segment, aim_text(scenario))
                         : "";
   return fmt::format("Smallest budget: {} for {}, set by {}.\nWithout the margin: {} for {}.\n",
                      scenario.carrier && assessment.min_budget
-                         ? carrier_text(scenario, *assessment.min_budget)
-                         : slots_text(assessment.min_budget, slots_have_one_rate(scenario)
-                                                                 ? assessment.min_budget_kbps
-                                                                 : std::nullopt),
+                         ? carrier_text(scenario, *assessment.min_budget,
+                                        scenario.stated(*assessment.min_budget))
+                         : slots_text(scenario, assessment.min_budget,
+                                      slots_have_one_rate(scenario) ? assessment.min_budget_kbps
+                                                                    : std::nullopt),
                      aim_text(scenario), assessment.limiting_group,
-                     slots_text(assessment.min_budget_at_promise),
+                     slots_text(scenario, assessment.min_budget_at_promise),
                      exact_percent(scenario.promise)) +
          peak + leanest_modes_text(scenario, assessment);
 }
@@ -157,7 +163,7 @@ std::string obstacle_text(const PlanReport& report) {
 
 // Nothing for more than a standard carrier has.
 std::optional<std::string> budget_offer(const Scenario& scenario, std::uint32_t slots) {
-  std::string offer = fmt::format("budget = {}", slots);
+  std::string offer = fmt::format("budget = {}", scenario.stated(slots));
   if (scenario.carrier && slots > scenario.most_slots()) {
     if (scenario.carrier->is_standard) return std::nullopt;
     offer += fmt::format(" with carrier.slots_per_s = {:.0f}",
@@ -177,6 +183,7 @@ std::vector<std::string> remedies(const PlanReport& report, const Alternatives& 
   const char* const all_slots = larger.has_budget ? ", without budget" : "";
   if (larger.subframes)
     lines.push_back(fmt::format("carrier.subframes = {}{}", *larger.subframes, all_slots));
+  if (larger.share) lines.push_back(fmt::format("carrier.share = {}{}", *larger.share, all_slots));
   if (larger.mhz) lines.push_back(fmt::format("carrier.mhz = {}{}", *larger.mhz, all_slots));
   if (alternatives.capped) {
     lines.push_back(
@@ -233,12 +240,12 @@ void print_sharing(const PlanReport& report, const Sharing& sharing) {
     rows.push_back({scenario.video.streams[stream].name,
                     rates_text(scenario.video.ladder(stream).part_of(kbps)),
                     share_text(scenario.audience_of(stream)), share_text(air.share),
-                    air.min_budget_alone ? with_commas(*air.min_budget_alone) : "none"});
+                    slots_cell(scenario, air.min_budget_alone)});
   }
   print_table(rows, 2);
   if (const std::optional<double> saved = sharing.saved_by(report.assessment.min_budget)) {
     fmt::print("Separate budgets would take {}. Sharing one {} {}.\n",
-               slots_text(sharing.separate_budgets()), *saved < 0 ? "costs" : "saves",
+               slots_text(scenario, sharing.separate_budgets()), *saved < 0 ? "costs" : "saves",
                share_text(std::abs(*saved)));
   }
   fmt::print("\n");
@@ -264,13 +271,23 @@ void print_broadcast(const PlanReport& report) {
   if (scenario.air)
     fmt::print("On air: {} of the time.\n",
                exact_percent(std::round(scenario.timing().air_share() * 1e4) / 1e4));
+  if (scenario.packet_slots() > 1) {
+    fmt::print("carrier.packet_slots = {}: each packet spans so many, and is lost with any.\n",
+               scenario.packet_slots());
+  }
+  if (const std::optional<double> kbps = report.assessment.wire_kbps) {
+    fmt::print("On the wire, the smallest budget is {} kbit/s with signatures, UDP and IP.\n",
+               rounded(*kbps));
+  }
+  fmt::print("A picture is due at most {} ms after it leaves the encoder.\n",
+             with_commas(viewer_delay_ms(scenario)));
   if (!slots_have_one_rate(scenario)) {
     fmt::print("In the modes of this plan, its packets come to {} kbit/s with headers.\n",
                rounded(report.assessment.air_kbps));
   }
   if (const std::optional<SingleMode>& single = report.single_mode) {
     fmt::print("The best single mode for all {}s is {}, which needs {}.\n", scenario.video.noun(),
-               scenario.modes[single->mode].name, counted(single->min_budget, "slot"));
+               scenario.modes[single->mode].name, slots_text(scenario, single->min_budget));
   } else if (!scenario.modes.empty()) {
     fmt::print("No single mode for all {}s keeps the promises.\n", scenario.video.noun());
   }
@@ -305,7 +322,7 @@ void print_layers(const PlanReport& report) {
   }
   if (report.cheaper) {
     fmt::print("With budget = {}, phones would decode about {:.1f} times as fast.\n",
-               report.cheaper->budget, report.cheaper->times_faster);
+               report.scenario.stated(report.cheaper->budget), report.cheaper->times_faster);
   }
 }
 
@@ -325,8 +342,7 @@ void print_open_profiles(const PlanReport& report) {
     Row& row = rows.emplace_back(Row{std::string(profile)});
     for (const NamedRadio& named : report.if_named) {
       if (name_of(named.profile) != profile) continue;
-      row.insert(row.end(), {named.slots ? with_commas(*named.slots) : "none",
-                             mhz_text(assumed.mhz(named.slots))});
+      row.insert(row.end(), {slots_cell(assumed, named.slots), mhz_text(assumed.mhz(named.slots))});
     }
   }
   print_table(rows);
@@ -440,8 +456,8 @@ void print_comparison(const PlanReport& report) {
   const bool has_mhz = report.scenario.mhz(report.scenario.budget).has_value();
   if (has_mhz) rows.back().insert(rows.back().begin() + 2, "MHz");
   for (const Comparison& row : report.comparison) {
-    rows.push_back({row.name, row.min_budget ? with_commas(*row.min_budget) : "none",
-                    rounded(row.mean_kbps), shown(row.worst_success)});
+    rows.push_back({row.name, slots_cell(report.scenario, row.min_budget), rounded(row.mean_kbps),
+                    shown(row.worst_success)});
     if (has_mhz)
       rows.back().insert(rows.back().begin() + 2, mhz_text(report.scenario.mhz(row.min_budget)));
   }
@@ -450,7 +466,7 @@ void print_comparison(const PlanReport& report) {
   fmt::print(
       "\nThe last two columns are for {} on the true channels. One stream is cut to what fits.\n"
       "The independent-loss plan only believes that its budget is enough.\n",
-      counted(report.scenario.budget, "slot"));
+      counted(report.scenario.stated_budget(), "slot"));
   for (const Comparison& row : report.comparison) {
     if (row.overhead) fmt::print("Block FEC needs an overhead of {}.\n", share_text(row.overhead));
     if (row.break_even_phones) {
@@ -472,11 +488,11 @@ void print_comparison(const PlanReport& report) {
 }
 
 std::string given_budget_text(const Scenario& scenario, const Assessment& assessment) {
-  if (scenario.carrier) return carrier_text(scenario, scenario.budget);
+  if (scenario.carrier) return carrier_text(scenario, scenario.budget, scenario.stated_budget());
   const std::optional<double> kbps =
       slots_have_one_rate(scenario) ? std::optional(assessment.air_kbps) : std::nullopt;
-  if (assessment.used_slots >= scenario.budget) return slots_text(scenario.budget, kbps);
-  return fmt::format("{} ({} in use{})", slots_text(scenario.budget),
+  if (assessment.used_slots >= scenario.budget) return slots_text(scenario, scenario.budget, kbps);
+  return fmt::format("{} ({} in use{})", slots_text(scenario, scenario.budget),
                      with_commas(assessment.used_slots),
                      kbps ? fmt::format(", at {} kbit/s with headers", rounded(*kbps)) : "");
 }
@@ -496,7 +512,7 @@ std::string headline(const PlanReport& report) {
 void print_event_plans(const PlanReport& report) {
   std::vector<Row> rows{{"Planned events", "In", "Smallest budget", "Mean kbit/s"}};
   for (const RunPart& part : report.assessment.parts) {
-    Row row{"none", "the other segments", part.min_budget ? with_commas(*part.min_budget) : "none",
+    Row row{"none", "the other segments", slots_cell(report.scenario, part.min_budget),
             rounded(part.mean_kbps)};
     if (rows.size() > 1) {
       const EventPlan& plan = report.event_plans[rows.size() - 2];
@@ -513,7 +529,7 @@ void print_event_plans(const PlanReport& report) {
 }
 
 void print_cap(const PlanReport& report) {
-  const Cap& cap = *report.cap;
+  const Cap cap = report.scenario.stated(*report.cap);
   fmt::print("\nThe encoder's cap: {} in a segment, at {} for each source packet of {} bytes.\n",
              counted(cap.slots, "slot"), fmt::join(cap.slots_per_packet, " / "),
              fmt::join(cap.packet_bytes, " / "));

@@ -25,6 +25,7 @@
 #include "cluster/control/status/readiness.h"
 #include "cluster/layout/loopback.h"
 #include "core/field/kernel.h"
+#include "core/planner/run/best_packets.h"
 #include "core/scenario/source.h"
 #include "core/scenario/wording.h"
 #include "os/programs.h"
@@ -172,7 +173,7 @@ class RunCommand : public Command {
     announce(fmt::format("Rehearsing {} phones, because {}.", phones, problem));
     ScenarioRequest request = scenario_.request();
     request.phones = phones;
-    return load_scenario(request).scenario;
+    return load_with_best_packets(request).scenario;
   }
 
   // Only by starting its receivers does a host learn what they cost, and how many it could restart.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "cli/progress_line.h"
+#include "core/planner/run/best_packets.h"
 
 namespace layercast::inline cli {
 
@@ -25,7 +26,7 @@ void ScenarioOptions::declare(Options& options, bool needs_file) {
 }
 
 Scenario ScenarioOptions::load() const {
-  LoadedScenario loaded = load_scenario(request_);
+  LoadedScenario loaded = load_with_best_packets(request_);
   print_notes(loaded.notes);
   return std::move(loaded.scenario);
 }

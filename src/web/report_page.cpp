@@ -113,7 +113,7 @@ Json ReportData::of(const Verdict& verdict) {
   data["layers"] = scenario.video.most_layers();
   data["seed"] = std::to_string(scenario.seed);
   data["video_kbps"] = video_kbps(scenario);
-  data["budget"] = scenario.budget;
+  data["budget"] = scenario.stated_budget();
   data["carrier"] = scenario.carrier ? carrier_json(scenario, scenario.budget) : Json();
   data["own_packets"] = !scenario.coding.packets.empty();
   data["misinformed"] = scenario.assumption != Assumption::kNone;

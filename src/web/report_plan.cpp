@@ -103,7 +103,8 @@ Json plan_json(const Scenario& scenario, const Plan& plan) {
   const Timeline timeline = scenario.timeline();
   const BlockSpan block(timeline, plan.allocation);
   return {{"segment", plan.segment},
-          {"budget", timeline.slots()},
+          {"budget", scenario.stated_budget()},
+          {"packet_slots", scenario.packet_slots()},
           {"layers", layers},
           {"schedule",
            {{"spread_ms", scenario.spread().ms},

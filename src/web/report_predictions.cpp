@@ -91,7 +91,7 @@ Json seats_json(const Planner& planner) {
 }
 
 // In the steps of the page's other charts over time.
-Json needs_json(std::span<const std::uint32_t> needs) {
+Json needs_json(const Scenario& scenario, std::span<const std::uint32_t> needs) {
   const std::size_t stride = divide_up(needs.size(), kMaxTimeBuckets);
   Json steps = Json::array();
   for (std::size_t first = 0; first < needs.size(); first += stride) {
@@ -99,8 +99,9 @@ Json needs_json(std::span<const std::uint32_t> needs) {
     steps.push_back(
         {{"first_segment", first},
          {"segments", step.size()},
-         {"mean", std::lround(std::accumulate(step.begin(), step.end(), 0.0) / step.size())},
-         {"most", std::ranges::max(step)}});
+         {"mean", std::lround(scenario.stated(std::accumulate(step.begin(), step.end(), 0.0)) /
+                              step.size())},
+         {"most", scenario.stated(std::ranges::max(step))}});
   }
   return steps;
 }
@@ -112,8 +113,8 @@ std::optional<RunPredictions> predict_run(const RunSettings& settings) {
   const Scenario& scenario = settings.scenario;
   const Planner planner(scenario, settings.planner_hint);
   const Peaks peaks = peaks_of(planner);
-  RunPredictions found{.peaks = {{"min_budget", or_null(peaks.min_budget)},
-                                 {"peak_budget", or_null(peaks.peak_budget)},
+  RunPredictions found{.peaks = {{"min_budget", or_null(scenario.stated(peaks.min_budget))},
+                                 {"peak_budget", or_null(scenario.stated(peaks.peak_budget))},
                                  {"video_headroom", or_null(video_headroom(planner))},
                                  {"most_video_headroom", kMostVideoHeadroom},
                                  {"seats", seats_json(planner)}}};
@@ -126,7 +127,7 @@ std::optional<RunPredictions> predict_run(const RunSettings& settings) {
     }
     return found;
   }
-  if (std::ranges::max(peaks.needs) > 0) found.peaks["needs"] = needs_json(peaks.needs);
+  if (std::ranges::max(peaks.needs) > 0) found.peaks["needs"] = needs_json(scenario, peaks.needs);
   for (const Headroom& room : headroom(planner))
     found.groups.push_back(
         {{"headroom", headroom_json(scenario.groups[found.groups.size()], room)}});

@@ -34,7 +34,8 @@ fading = false
 coverage = 0.8
 """
 DRIFT = """
-carrier = { standard = "lte-broadcast", mhz = 10, mcs = [4, 14] }
+carrier = { standard = "lte-broadcast", mhz = 10, mcs = [4, 14], packet_slots = 1 }
+overhead_bytes = 124
 video.layer_kbps = [300, 1000]
 coding.mode = ["mcs-4", "mcs-14"]
 
@@ -103,7 +104,7 @@ def test_a_refusal_names_the_seat_that_no_mode_reaches(layercast: Program, tmp_p
 
 
 def test_each_layer_has_the_seats_above_its_threshold(layercast: Program, tmp_path: Path) -> None:
-    file = write_scenario(tmp_path, SEATS)
+    file = write_scenario(tmp_path, SEATS.replace("[4, 20]", "[4, 20], packet_slots = 1"))
     plan = layercast.json("plan", file, *BEARERS, "--seats", tmp_path / "seats.csv")
     seats = list(csv.DictReader((tmp_path / "seats.csv").read_text().splitlines()))
     rows = [line.split() for line in layercast("plan", file, *BEARERS).stdout.splitlines()[5:7]]
@@ -213,7 +214,7 @@ def test_the_margin_of_a_sample_under_drift_leaves_room_for_a_further_layer(
 ) -> None:
     """S342"""
     file = write_scenario(tmp_path, DRIFT.replace("[11, 30]", "[10, 30]"))
-    assert layercast.json("plan", file, "--set", "overhead_bytes=92")["mean_kbps"] > 600
+    assert layercast.json("plan", file, "--set", "overhead_bytes=120")["mean_kbps"] > 600
 
 
 def test_fixed_bearers_cost_steady_video_no_slot(layercast: Program, tmp_path: Path) -> None:

@@ -1,5 +1,6 @@
 """Every example script runs, and shows what it is there to show."""
 
+import math
 import os
 import re
 import shutil
@@ -49,13 +50,16 @@ def test_three_modes_fit_where_no_single_one_does(layercast: Program) -> None:
         layercast("plan", THREE_MODES, "--set", f"coding.mode={mode}", status=3)
 
 
-def test_each_lte_datagram_fits_its_transport_block(layercast: Program) -> None:
+def test_each_lte_datagram_fills_its_transport_blocks(layercast: Program) -> None:
     # TS 36.213, 50 resource blocks.
     block_bits = {"mcs-4": 3624, "mcs-9": 7992, "mcs-14": 12960, "mcs-20": 19848}
-    header, signature, udp_and_ip, rlc_and_mac = 64, 64, 28, 4
-    for layer in layercast.json("plan", EXAMPLES / "lte-stadium.toml")["layers"]:
-        sent = layer["packet_bytes"] + header + signature + udp_and_ip + rlc_and_mac
-        assert 8 * sent == block_bits[layer["mode"]]
+    header, trailer, signature, udp, ip, rlc_and_mac, length_indicator = 16, 20, 64, 8, 20, 4, 2
+    plan = layercast.json("plan", EXAMPLES / "lte-stadium.toml")
+    for layer in plan["layers"]:
+        datagram = layer["packet_bytes"] + header + trailer + signature + udp
+        fragments = math.ceil(datagram / 1480)
+        sent = datagram + fragments * ip + (fragments - 1) * length_indicator
+        assert 8 * sent == plan["packet_slots"] * (block_bits[layer["mode"]] - 8 * rlc_and_mac)
 
 
 def test_the_full_match_needs_less_than_half_of_what_its_highest_peak_does(

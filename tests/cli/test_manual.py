@@ -14,8 +14,8 @@ DOCS = ROOT / "docs"
 MANUAL = [ROOT / "README.md", *sorted(DOCS.rglob("*.md"))]
 # A run's stored settings have these keys, but no scenario may.
 ONLY_STORED = set(
-    "assumed cap cell_fades independent place slots slots_per_packet "
-    "open_profile quantiles_db spread_edge thresholds_db".split()
+    "assumed cap cell_fades chosen independent later_ms place shorter slots slots_per_packet "
+    "open_profile quantiles_db spread_edge stated_budget thresholds_db".split()
 )
 
 

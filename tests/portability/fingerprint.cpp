@@ -5,6 +5,7 @@
 #include "core/coding/encoder.h"
 #include "core/phone/phone.h"
 #include "core/planner/report/assessment.h"
+#include "core/planner/run/best_packets.h"
 #include "core/scenario/load.h"
 #include "core/scenario/source.h"
 #include "layercast/encoder.h"
@@ -19,7 +20,7 @@ void print_fingerprint(const Path& file) {
   const std::vector<std::string> settings{fmt::format("budget={}", budget)};
   const PacketEncoder encoder(BroadcastPlan(file, settings), {1});
   const Planner planner(
-      load_scenario({.file = file, .phones = 200, .settings = settings}).scenario);
+      load_with_best_packets({.file = file, .phones = 200, .settings = settings}).scenario);
   Phones phones(planner.scenario());
 
   for (std::uint32_t segment = 0; segment < kSegments; ++segment) {

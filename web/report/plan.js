@@ -55,7 +55,7 @@ function layerTable(plan, renditions) {
         kbps((layer.stream?.renditions ?? renditions) ? layer.kbps : (below += layer.kbps)),
         commas(layer.source_packets),
         commas(layer.packets),
-        percent(layer.packets / budget),
+        percent(layer.packets * plan.packet_slots / budget),
       ];
     }), modes ? 3 : 2);
 }
@@ -71,7 +71,8 @@ function planCard(report) {
       `${commas(plan.budget)} `, term("slot", "slots"), " on " +
       (sent < whole ? `${figure(sent)} of the video's ${kbps(whole)}` : `${kbps(whole)} of video`) +
       ". Source packets are the video itself, and the rest are ",
-    term("repair packet", "repair packets"), "."],
+    term("repair packet", "repair packets"), ".",
+    plan.packet_slots > 1 ? ` Each packet spans ${plan.packet_slots} slots.` : ""],
     layerTable(plan, report.renditions),
     ...scheduleParts(report, plan));
 }

@@ -158,7 +158,8 @@ function scheduleParts(report, plan) {
     " The time up to the ", term("deadline"), ` is left for decoding. A ${rung}'s row is ` +
       "highest where its packets lie closest."),
     chart("Whose slots fill each moment of the segment's time", scheduleDrawing(report, plan)),
-    element("p.quiet", `Slot by slot, from ${milliseconds(closeUp.from_ms)} on:`),
+    element("p.quiet", `${plan.packet_slots > 1 ? "Packet by packet" : "Slot by slot"}, ` +
+      `from ${milliseconds(closeUp.from_ms)} on:`),
     chart("A few slots, each in the colour of what it holds", closeUpDrawing(plan)),
   ];
 }

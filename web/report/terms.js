@@ -20,7 +20,8 @@ const TERMS = {
   SINR: "A seat's mean ratio of the signal to interference and noise, in dB. The higher it is, " +
     "the faster the mode that the seat can receive.",
   fade: "A moment of bad signal, in which a phone loses many packets in a row.",
-  slot: "The air time of one packet.",
+  slot: "The air time of one packet. On a standard carrier it is a subframe, and a packet may " +
+    "span several.",
   budget: "The slots that each segment has. It is what a broadcaster pays for.",
   shed: "A segment that is too large for the budget is sent without its top layers. Every phone " +
     "that was promised one of them misses its target in that segment.",

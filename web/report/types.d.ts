@@ -151,6 +151,8 @@ interface Schedule {
 interface SegmentPlan {
   segment: number;
   budget: number;
+  // How many of those slots each packet takes.
+  packet_slots: number;
   layers: LayerPlan[];
   schedule: Schedule;
 }

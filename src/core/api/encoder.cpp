@@ -99,7 +99,7 @@ Plan plan_of(const Planner& planner, RunId run, std::uint32_t segment,
     for (const Bytes& layer : layers) sizes.push_back(layer.size());
     throw BudgetTooSmall(
         fmt::format("{} slots cannot keep the promises for segment {}, whose layers have {} bytes",
-                    planner.scenario().budget, segment, fmt::join(sizes, ", ")));
+                    planner.scenario().stated_budget(), segment, fmt::join(sizes, ", ")));
   }
   return *std::move(plan);
 }

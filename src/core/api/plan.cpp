@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "core/api/plan_state.h"
+#include "core/planner/run/best_packets.h"
 #include "core/planner/video/cap_choice.h"
 #include "core/scenario/cap.h"
 #include "core/scenario/source.h"
@@ -30,20 +31,21 @@ const std::optional<Cap>& BroadcastPlan::State::cap() const {
 
 BroadcastPlan::BroadcastPlan(const std::filesystem::path& scenario,
                              const std::vector<std::string>& settings)
-    : state_(std::make_shared<State>(load_scenario({.file = scenario, .settings = settings}))) {}
+    : state_(std::make_shared<State>(
+          load_with_best_packets({.file = scenario, .settings = settings}))) {}
 
 BroadcastPlan::BroadcastPlan(std::shared_ptr<const State> state) : state_(std::move(state)) {}
 
 const std::vector<std::string>& BroadcastPlan::notes() const { return state_->notes; }
 
-std::uint32_t BroadcastPlan::budget() const { return state_->timeline.slots(); }
+std::uint32_t BroadcastPlan::budget() const { return state_->planner.scenario().stated_budget(); }
 
 std::optional<std::uint32_t> BroadcastPlan::min_budget() const {
-  return state_->assessment.min_budget;
+  return state_->planner.scenario().stated(state_->assessment.min_budget);
 }
 
 std::optional<std::uint32_t> BroadcastPlan::peak_budget() const {
-  return state_->assessment.peak_budget;
+  return state_->planner.scenario().stated(state_->assessment.peak_budget);
 }
 
 bool BroadcastPlan::keeps_promises() const { return state_->assessment.feasible; }
@@ -56,7 +58,8 @@ std::vector<std::uint32_t> BroadcastPlan::layer_bytes(std::uint32_t segment) con
 std::optional<EncoderCap> BroadcastPlan::cap() const {
   const std::optional<Cap>& chosen = state_->cap();
   if (!chosen) return std::nullopt;
-  return EncoderCap{chosen->slots, chosen->slots_per_packet, chosen->packet_bytes};
+  const Cap stated = state_->planner.scenario().stated(*chosen);
+  return EncoderCap{stated.slots, stated.slots_per_packet, stated.packet_bytes};
 }
 
 std::optional<std::vector<std::uint32_t>> BroadcastPlan::cut_to_fit(

@@ -63,10 +63,10 @@ void replay_slots(Packets trace, double first, double interval_ms, const BlockTi
 BlockSampler::BlockSampler(Timeline timeline) : timeline_(std::move(timeline)) {}
 
 void BlockSampler::draw(const LossProcess& process, double placement, const Random& random,
-                        std::uint32_t segment, SlotWords lost) const {
+                        std::uint32_t segment, SlotWords lost, const PacketSpan& span) const {
   const FrameTiming& frame = timeline_.frame();
   const double phase = random.fork(kPhase).uniform();
-  const std::optional<TwoStateChain> chain = chain_of(process, placement);
+  const std::optional<TwoStateChain> chain = chain_of(process, placement, span);
   if (!chain) {
     const auto& trace = std::get<TraceReplay>(process);
     const double loops = segment * frame.segment_ms / trace.duration_ms(trace.spot_at(placement));

@@ -27,7 +27,7 @@ class BlockSampler {
 
   // `random` names the realization, such as one phone's, and is the same for all segments.
   void draw(const LossProcess& process, double placement, const Random& random,
-            std::uint32_t segment, SlotWords lost) const;
+            std::uint32_t segment, SlotWords lost, const PacketSpan& span = {}) const;
 
   // For a block whose frame begins `start` of the way through the loop of the placement's spot.
   void replay(const TraceReplay& trace, double placement, double start, SlotWords lost) const;

@@ -6,6 +6,7 @@
 
 #include "core/base/random.h"
 #include "core/channel/radio/seat_link.h"
+#include "core/channel/two_state_chain.h"
 
 namespace layercast::inline channel {
 namespace {
@@ -22,6 +23,12 @@ double loss_at(const TraceReplay& replay, double placement) {
 
 // Of two independent ways to lose a packet. It is exact where one of them loses none.
 double either(double one, double other) { return one + other * (1 - one); }
+
+// The independent loss of a subframe with which the best and the worst phone lose as many packets.
+LossRange independent_range(const LossModel& model) {
+  return {model.span.loss_of_subframe(packet_loss(model, 0)),
+          model.span.loss_of_subframe(packet_loss(model, 1))};
+}
 
 }  // namespace
 
@@ -119,6 +126,19 @@ double mean_loss(const LossModel& model, double placement) {
   return either(loss, model.extra.at(placement));
 }
 
+double packet_loss(const LossModel& model, double placement) {
+  const PacketSpan& span = model.span;
+  if (span.is_single()) return mean_loss(model, placement);
+  const std::optional<TwoStateChain> own = chain_of(model.process, placement, span);
+  double loss = own ? own->mean_loss() : mean_loss({model.process}, placement);
+  for (const auto& fades : {model.group_fades, model.cell_fades}) {
+    if (fades) loss = either(loss, chain_of(fades->process(), 0, span)->mean_loss());
+  }
+  if (const std::optional<RadioLink>& radio = model.radio)
+    loss = either(loss, SeatLink(*radio, placement, radio->sturdiest_mode()).packet_loss(span));
+  return either(loss, span.loss_of_packet(model.extra.at(placement)));
+}
+
 LossRange loss_range(const LossModel& model) { return {mean_loss(model, 0), mean_loss(model, 1)}; }
 
 LossModel with_ranges_between(LossModel model, double from, double to) {
@@ -137,7 +157,8 @@ LossModel without_bursts(const LossModel& model) {
   LossModel rest = model;
   rest.radio.reset();
   rest.extra = {};
-  LossModel plain{IndependentLoss{loss_range(rest)}, model.corrupt};
+  LossModel plain{IndependentLoss{independent_range(rest)}, model.corrupt};
+  plain.span = model.span;
   plain.extra = model.extra;
   plain.radio = model.radio;
   if (plain.radio) plain.radio->is_independent = true;
@@ -150,7 +171,7 @@ LossModel without_bursts(const LossModel& model) {
   plain.process = IndependentLoss{};
   for (std::size_t mode = 0; mode < model.modes.size(); ++mode) {
     plain.modes[mode] = {};
-    plain.modes[mode].extra.add(loss_range(in_mode(model, mode)));
+    plain.modes[mode].extra.add(independent_range(in_mode(model, mode)));
   }
   return plain;
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/channel/loss_trace.h"
+#include "core/channel/packet_span.h"
 #include "core/channel/radio/fading.h"
 #include "core/channel/radio/radio_link.h"
 
@@ -84,6 +85,8 @@ using LossProcess =
 
 // Fades that strike many phones at once: one chain like TimedBursts for all of them.
 struct SharedFades {
+  TimedBursts process() const { return {{loss, loss}, burst_ms}; }
+
   double loss = 0;
   double burst_ms = 0;
 };
@@ -108,6 +111,8 @@ struct LossModel {
   std::vector<ModeLoss> modes;
   // Never beside a trace.
   std::optional<RadioLink> radio;
+  // All of the above but `corrupt` and the traces are for one subframe of it.
+  PacketSpan span;
 };
 
 // The channel that packets of one mode go through. It has no `modes` of its own.
@@ -134,6 +139,8 @@ double placement(std::uint64_t seed, std::uint32_t phone);
 // Of all the parts together, but for `modes`, and with `radio` in its sturdiest mode. Corruption is
 // no loss.
 double mean_loss(const LossModel& model, double placement);
+// The same for whole packets, where those span several subframes.
+double packet_loss(const LossModel& model, double placement);
 
 // The mean losses of the group's best and worst phones.
 LossRange loss_range(const LossModel& model);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "core/base/portable_math.h"
 
@@ -51,6 +52,43 @@ MaybeChain chain_at(const GilbertElliott& process, double /*placement*/) {
 
 MaybeChain chain_at(const TraceReplay& /*process*/, double /*placement*/) { return std::nullopt; }
 
+// The chain's mean memory from one subframe to the next. Steps fall anywhere between them.
+double memory_across(const TwoStateChain& chain, double ms) {
+  const double units = chain.units_in(1, ms);
+  if (chain.clock != Clock::kSteps) return chain.memory(units);
+  const double whole = std::floor(units);
+  return std::lerp(chain.memory(whole), chain.memory(whole + 1), units - whole);
+}
+
+TwoStateChain of_packets(TwoStateChain chain, const PacketSpan& span) {
+  if (chain.loss_good > chain.loss_bad) {
+    std::swap(chain.loss_good, chain.loss_bad);
+    chain.bad_share = 1 - chain.bad_share;
+  }
+  chain.loss_good = span.loss_of_packet(chain.loss_good);
+  chain.loss_bad = span.loss_of_packet(chain.loss_bad);
+  const double of_subframe = chain.bad_share;
+  if (chain.is_memoryless() && !chain.alternates) {
+    chain.bad_share = span.loss_of_packet(of_subframe);
+    return chain;
+  }
+  double before_ms = 0;
+  for (const double ms : span.later_ms) {
+    const double memory = memory_across(chain, ms - std::exchange(before_ms, ms));
+    chain.bad_share += (1 - chain.bad_share) * std::min(of_subframe * (1 - memory), 1.0);
+  }
+  if (std::exchange(chain.alternates, false)) {
+    chain.forget_rate = TwoStateChain::kForgetsAtOnce;
+    return chain;
+  }
+  chain.forget_rate *= of_subframe / chain.bad_share;
+  if (chain.clock == Clock::kSlots) {
+    chain.forget_rate =
+        std::min(chain.forget_rate * span.subframes(), TwoStateChain::kForgetsAtOnce);
+  }
+  return chain;
+}
+
 }  // namespace
 
 double TwoStateChain::memory(double units) const {
@@ -68,8 +106,10 @@ bool TwoStateChain::is_memoryless() const {
          (clock == Clock::kSlots && forget_rate >= kForgetsAtOnce);
 }
 
-MaybeChain chain_of(const LossProcess& process, double placement) {
-  return std::visit([&](const auto& kind) { return chain_at(kind, placement); }, process);
+MaybeChain chain_of(const LossProcess& process, double placement, const PacketSpan& span) {
+  const MaybeChain chain =
+      std::visit([&](const auto& kind) { return chain_at(kind, placement); }, process);
+  return chain && !span.is_single() ? of_packets(*chain, span) : chain;
 }
 
 }  // namespace layercast::inline channel

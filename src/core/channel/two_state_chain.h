@@ -40,9 +40,15 @@ struct TwoStateChain {
 
   // Whether the state in one slot says nothing of any other.
   bool is_memoryless() const;
+
+  double mean_loss() const { return loss_good + bad_share * (loss_bad - loss_good); }
 };
 
 // The chain of the phone at this placement. Nothing for a trace.
-std::optional<TwoStateChain> chain_of(const LossProcess& process, double placement);
+//
+// A packet of several subframes meets the bad state as often as any of them does. Its fades begin
+// at the rate of a subframe's, and last longer. A worse chain of subframes gives a worse one.
+std::optional<TwoStateChain> chain_of(const LossProcess& process, double placement,
+                                      const PacketSpan& span = {});
 
 }  // namespace layercast::inline channel

@@ -95,8 +95,7 @@ void CrowdChannel::add_shared_fades(const Source& source, std::size_t group, Slo
     if (!fades) return;
     const Random random(Stream::kSharedFades, {scenario_.seed, sharers, source.number});
     add(source, lost, [&](SlotWords words) {
-      sampler_.draw(TimedBursts{{fades->loss, fades->loss}, fades->burst_ms}, 0, random, segment_,
-                    words);
+      sampler_.draw(fades->process(), 0, random, segment_, words, source.model->span);
     });
   };
   add_chain(source.model->group_fades, scenario_.place_of(group));
@@ -107,7 +106,7 @@ void CrowdChannel::draw_own_losses(const Source& source, std::uint32_t phone, do
                                    SlotWords lost) {
   const LossModel& model = *source.model;
   const Random random(Stream::kLosses, {scenario_.seed, phone, source.number});
-  sampler_.draw(model.process, place, random, segment_, lost);
+  sampler_.draw(model.process, place, random, segment_, lost, model.span);
   if (model.radio) add_radio_losses(source, phone, place, lost);
   if (model.modes.empty() && model.extra.at(1) == 0) return;
   replay_mode_traces(model, random, place, lost);
@@ -139,7 +138,8 @@ void CrowdChannel::add_extra_losses(const LossModel& model, const Random& random
   for (std::size_t word = 0; word < lost.size(); ++word) {
     const auto add_in = [&](std::uint64_t slots, const StackedLoss& extra) {
       Random stream = random.fork(word);
-      lost[word] |= pick_slots(stream, slots & ~lost[word], extra.at(place));
+      lost[word] |=
+          pick_slots(stream, slots & ~lost[word], model.span.loss_of_packet(extra.at(place)));
     };
     if (model.modes.empty()) add_in(kAllSlots, model.extra);
     for (std::size_t mode = 0; mode < model.modes.size(); ++mode) {
@@ -154,7 +154,7 @@ void CrowdChannel::add_radio_losses(const Source& source, std::uint32_t phone, d
                                     SlotWords lost) {
   if (!source.radio)
     source.radio.emplace(*source.model->radio, segment_ * timeline().frame().segment_ms,
-                         sampler_.times().starts());
+                         sampler_.times().starts(), source.model->span);
   source.radio->turn_to(Random(Stream::kRadioLink, {scenario_.seed, phone}), place);
   for (std::size_t mode = 0; mode < slots_by_mode_.size(); ++mode) {
     if (std::ranges::all_of(slots_by_mode_[mode], std::logical_not())) continue;

@@ -8,15 +8,17 @@ std::uint64_t most_layer_bytes(const Scenario& scenario, std::size_t mode) {
   return std::uint64_t{scenario.video.most_layer_packets} * scenario.packet_bytes_in(mode);
 }
 
-bool is_mode_open(const Scenario& scenario, std::size_t mode, std::size_t layer) {
-  // A scenario is refused unless its largest mode is open, and one that a search makes up needs
-  // one.
-  if (scenario.packet_bytes_in(mode) == scenario.packet_bytes) return true;
+bool has_room_for_layer(const Scenario& scenario, std::size_t mode, std::size_t layer) {
   const Video& video = scenario.video;
   const double growth = 1 + video.streams[video.stream_of(layer)].variation;
   const auto most = static_cast<double>(most_layer_bytes(scenario, mode));
   return std::ranges::all_of(video.sizes,
                              [&](const LayerSizes& row) { return row[layer] * growth <= most; });
+}
+
+bool is_mode_open(const Scenario& scenario, std::size_t mode, std::size_t layer) {
+  return scenario.packet_bytes_in(mode) == scenario.packet_bytes ||
+         has_room_for_layer(scenario, mode, layer);
 }
 
 bool is_mode_open_to_all(const Scenario& scenario, std::size_t mode) {

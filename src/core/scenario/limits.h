@@ -25,6 +25,8 @@ inline constexpr double kLongestRunS = double{kMaxSegments} * kMaxSegmentMs / 10
 inline constexpr std::size_t kMaxNameBytes = 200;
 
 inline constexpr std::uint32_t kMaxPacketBytes = 16'384;
+// The subframes of a standard carrier that one packet may span.
+inline constexpr std::uint32_t kMaxPacketSlots = 32;
 inline constexpr std::uint32_t kMaxBudget = 200'000;
 // The budget times the packet's bytes.
 inline constexpr std::uint64_t kMaxAirBytes = 256 << 20;

@@ -93,7 +93,6 @@ void note_rows(const Scenario& scenario, std::size_t rows, std::vector<std::stri
 }
 
 void add_notes(const Scenario& scenario, std::vector<std::string>& notes) {
-  note_traces(scenario, notes);
   if (const std::string met = profiles_met(scenario); !met.empty()) {
     notes.push_back(
         "without fading.profile, the promise holds under each of the four, and phones "
@@ -172,7 +171,7 @@ VideoPlayer changed_player(const Scenario& scenario, const std::vector<std::stri
   }
 }
 
-LoadedScenario load_scenario(const ScenarioRequest& request) {
+LoadedScenario load_scenario(const ScenarioRequest& request, Scenario (*choose)(const Scenario&)) {
   const auto inputs = request.inputs ? request.inputs : std::make_shared<InputFiles>();
   const Document as_written(inputs->read(request.file, kMaxScenarioFileBytes), request.file);
   Document document = as_written;
@@ -204,14 +203,22 @@ LoadedScenario load_scenario(const ScenarioRequest& request) {
       assume_channels_of(root, document.root(), scenario, attachments);
     });
   }
-  meet_neediest_profiles(scenario);
   note_bitrates(document.root(), scenario, loaded.notes);
   if (scenario.name.empty() && is_name(request.file.stem())) scenario.name = request.file.stem();
   if (request.phones) scale_phones(scenario.groups, scenario.phones(), *request.phones);
   scenario.seed = request.seed.value_or(scenario.seed);
-  if (request.assume_independent) assume_independent(scenario);
   scenario.best_effort = request.best_effort;
   for (const std::size_t rows : video_lengths) note_rows(scenario, rows, loaded.notes);
+  note_traces(scenario, loaded.notes);
+  if (scenario.carrier && scenario.carrier->is_standard) {
+    read(document, [&](const Setting& root, Attachments& /*attachments*/) {
+      open_packet_choice(root, request.assume_independent, scenario);
+    });
+    if (choose != nullptr) scenario = choose(scenario);
+    meet_neediest_profiles(scenario);
+  } else if (request.assume_independent) {
+    assume_independent(scenario);
+  }
   add_notes(scenario, loaded.notes);
   // A file may be read for several groups, and again to freeze it.
   std::set<std::string> said;

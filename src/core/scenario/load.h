@@ -44,8 +44,11 @@ struct LoadedScenario {
   std::vector<std::string> notes;
 };
 
-// Throws BadInput that names the key, the line and the cause.
-LoadedScenario load_scenario(const ScenarioRequest& request);
+// Throws BadInput that names the key, the line and the cause. `choose` puts a standard carrier's
+// packets into one of their shapes, as planner/run/best_packets.h does. Else they keep the
+// sturdiest.
+LoadedScenario load_scenario(const ScenarioRequest& request,
+                             Scenario (*choose)(const Scenario&) = nullptr);
 
 // Its player, with each KEY=VALUE applied. Throws BadInput for a key outside [player].
 VideoPlayer changed_player(const Scenario& scenario, const std::vector<std::string>& settings);

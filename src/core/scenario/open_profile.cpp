@@ -30,7 +30,7 @@ std::vector<std::vector<int>> sample_blocks(const Scenario& scenario, double cov
                                                     scenario.deadline_ms, scenario.segment_ms));
   std::array<double, kSlots> slots_ms{};
   for (std::size_t slot = 0; slot < kSlots; ++slot) slots_ms[slot] = block_ms * slot / kSlots;
-  RadioBlock block(link, 0, slots_ms);
+  RadioBlock block(link, 0, slots_ms, scenario.groups.front().loss.span);
   std::vector<std::vector<int>> heard(scenario.modes.size());
   for (std::uint64_t phone = 0; phone < kBlocks; ++phone) {
     const double along = scenario.protect == Protect::kGroup ? (phone + 0.5) / kBlocks : 1;

@@ -220,6 +220,15 @@ Json document_of(const Scenario& scenario) {
   if (const std::optional<Carrier>& carrier = scenario.carrier) {
     table["carrier"]["slots_per_s"] = carrier->slots_per_s;
     if (carrier->mhz) table["carrier"]["mhz"] = *carrier->mhz;
+    if (!carrier->span.is_single()) {
+      table["carrier"].update(
+          {{"later_ms", carrier->span.later_ms}, {"stated_budget", scenario.stated_budget()}});
+    }
+    if (!carrier->chosen.empty()) table["carrier"]["chosen"] = carrier->chosen;
+    for (const auto& [span, packet_bytes] : carrier->shorter) {
+      Json& item = table["carrier"]["shorter"].emplace_back(Json{{"packet_bytes", packet_bytes}});
+      if (!span.is_single()) item["later_ms"] = span.later_ms;
+    }
   }
   if (scenario.air) {
     table["air"] = {{"period_ms", scenario.air->period_ms}, {"on_ms", scenario.air->on_ms}};

@@ -93,6 +93,17 @@ std::uint32_t Scenario::most_slots() const {
   return carrier ? std::min(limit, carrier->slots_in(segment_ms)) : limit;
 }
 
+Cap Scenario::stated(Cap cap) const {
+  cap.slots = stated(cap.slots);
+  for (double& weight : cap.slots_per_packet) weight = stated(weight);
+  return cap;
+}
+
+std::uint32_t Scenario::stated_budget() const {
+  const bool is_as_read = carrier && carrier->stated_budget / packet_slots() == budget;
+  return is_as_read ? carrier->stated_budget : stated(budget);
+}
+
 std::optional<double> Scenario::carrier_share(std::optional<std::uint32_t> slots) const {
   if (!carrier || !slots) return std::nullopt;
   return 1000.0 * *slots / segment_ms / carrier->slots_per_s;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <variant>
@@ -165,8 +166,15 @@ struct CrowdMove {
   Duration end() const { return from_seconds(at_s + for_s); }
 };
 
+// Packets of fewer subframes than the planner chose.
+struct ShorterPackets {
+  PacketSpan span;
+  std::vector<std::uint32_t> packet_bytes;  // For each mode.
+};
+
 // All that the broadcast may use.
 struct Carrier {
+  // Of whole packets.
   double slots_per_s = 0;
   // The bandwidth, times the share of its time that those slots take.
   std::optional<double> mhz;
@@ -174,6 +182,13 @@ struct Carrier {
   bool is_standard = false;
   // What its subcarriers span, if a standard says so. A run stores that with each group's fading.
   std::optional<double> band_mhz;
+  PacketSpan span;
+  // The budget in subframes, which may be a few more than its packets take.
+  std::uint32_t stated_budget = 0;
+  // With a standard, the KEY=VALUE that asks for packets of this shape.
+  std::string chosen;
+  // The shortest first. They bear some losses better, so a run keeps them for its advice.
+  std::vector<ShorterPackets> shorter;
 
   // Rounded down.
   std::uint64_t slots_in(std::uint32_t ms) const;
@@ -209,6 +224,8 @@ enum class Assumption { kNone, kFrozen, kIndependent };
 
 // A plan at exactly the promise would miss it every other run.
 constexpr double default_plan_for(double promise) { return (promise + 1) / 2; }
+
+struct PacketChoice;
 
 struct Scenario {
   std::string name;
@@ -256,6 +273,8 @@ struct Scenario {
   bool unrounded_events = false;
   // Only as the planner sees a run under planned events: the segments that they touch.
   std::optional<RangeSet> part;
+  // Only of a standard carrier, as read from a file.
+  std::shared_ptr<const PacketChoice> packet_choice;
 
   // Those that plans are made for.
   RangeSet planned_segments() const { return part.value_or(RangeSet({0, segments})); }
@@ -275,6 +294,20 @@ struct Scenario {
   std::vector<double> layer_kbps() const;
   // The largest budget that the carrier and the limits allow.
   std::uint32_t most_slots() const;
+  // Here a slot is the air time of a packet. To users it is a subframe of a standard carrier, so
+  // that budgets compare whatever their packets span. Every count of slots that they read or write
+  // is stated so.
+  std::uint32_t packet_slots() const { return carrier ? carrier->span.subframes() : 1; }
+  template <typename Number>
+  Number stated(Number slots) const {
+    return slots * packet_slots();
+  }
+  template <typename Number>
+  std::optional<Number> stated(std::optional<Number> slots) const {
+    return slots ? std::optional(stated(*slots)) : std::nullopt;
+  }
+  Cap stated(Cap cap) const;
+  std::uint32_t stated_budget() const;
   // What a budget takes of the carrier, if there are both. It may be more than all of it.
   std::optional<double> carrier_share(std::optional<std::uint32_t> slots) const;
   std::optional<double> mhz(std::optional<std::uint32_t> slots) const;

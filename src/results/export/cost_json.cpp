@@ -22,13 +22,13 @@ nlohmann::ordered_json rivals_json(const Scenario& scenario, std::span<const Com
   nlohmann::ordered_json rows;
   for (const Comparison& rival : rivals) {
     nlohmann::ordered_json row{{"name", rival.name},
-                               {"min_budget", or_null(rival.min_budget)},
+                               {"min_budget", or_null(scenario.stated(rival.min_budget))},
                                {"mean_kbps", rival.mean_kbps},
                                {"worst_success", or_null(rival.worst_success)}};
     if (scenario.carrier) row.update(carrier_json(scenario, rival.min_budget));
     if (rival.name == "block-fec") row["overhead"] = or_null(rival.overhead);
     if (rival.name == "unicast") {
-      row["slots_per_phone"] = or_null(rival.slots_per_phone);
+      row["slots_per_phone"] = or_null(scenario.stated(rival.slots_per_phone));
       row["break_even_phones"] = or_null(rival.break_even_phones);
     }
     rows.push_back(std::move(row));

@@ -43,7 +43,7 @@ double chance_both_fail(const Group& group, const Broadcast& broadcast) {
     // In the older codes, local rows are never dependent, and dense rows make up for XOR rows.
     if (is_retired(layer.code)) continue;
     layers.push_back(placed);
-    const double loss = mean_loss(in_mode(group.loss, layer.mode), group.coverage / 2);
+    const double loss = packet_loss(in_mode(group.loss, layer.mode), group.coverage / 2);
     if_independent += chance_of_bad_draw(layer, loss * loss);
     const PhoneModel phone{&group.loss, group.coverage};
     are_independent &= PhoneChannel(phone, layer.mode).is_memoryless() && !has_shared_fades(phone);

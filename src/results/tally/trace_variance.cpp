@@ -57,11 +57,13 @@ std::vector<std::uint8_t> replay(const LayersByMode& modes, const BlockSampler& 
   Random each_slot = random.fork(0);
   Words lost;
   for (const auto& [number, mode] : modes) {
-    const double other = 1 - (1 - mode.channel.extra.at(placement)) * (1 - mode.channel.corrupt);
+    const PacketSpan& span = mode.channel.span;
+    const double extra = span.loss_of_packet(mode.channel.extra.at(placement));
+    const double other = 1 - (1 - extra) * (1 - mode.channel.corrupt);
     const auto is_short = [&](const NeededLayer& layer) { return layer.is_short(lost); };
     for (std::uint32_t segment = 0; segment < segments; ++segment) {
       lost.assign(mode.layers.front().slots.size(), 0);
-      sampler.draw(mode.channel.process, placement, random.fork(1), segment, lost);
+      sampler.draw(mode.channel.process, placement, random.fork(1), segment, lost, span);
       for (std::uint64_t& word : lost) word |= pick_slots(each_slot, ~word, other);
       if (std::ranges::any_of(mode.layers, is_short)) missed[segment] = 1;
     }

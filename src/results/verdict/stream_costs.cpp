@@ -19,7 +19,7 @@ std::vector<StreamCost> stream_costs(const Scenario& scenario, const Verdict& ve
     costs[stream] = {.name = video.streams[stream].name,
                      .audience = scenario.audience_of(stream),
                      .air_share = packets[stream] / std::max(all, 1.0),
-                     .mean_slots = packets[stream] / verdict.stored_plans};
+                     .mean_slots = scenario.stated(packets[stream]) / verdict.stored_plans};
   }
   return costs;
 }

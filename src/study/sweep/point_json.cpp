@@ -43,23 +43,28 @@ Json predictions_json(const Planner& planner, const Assessment& found) {
     multiply_adds += cost.multiply_adds;
   }
   Json point{{"feasible", found.feasible},
-             {"budget", scenario.budget},
+             {"budget", scenario.stated_budget()},
              {"promise", scenario.promise},
-             {"min_budget", or_null(found.min_budget)},
-             {"min_budget_at_promise", or_null(found.min_budget_at_promise)},
-             {"peak_budget", or_null(found.peak_budget)},
+             {"min_budget", or_null(scenario.stated(found.min_budget))},
+             {"min_budget_at_promise", or_null(scenario.stated(found.min_budget_at_promise))},
+             {"peak_budget", or_null(scenario.stated(found.peak_budget))},
              {"limiting_group", found.limiting_group.empty() ? Json() : Json(found.limiting_group)},
              {"risk", found.risk},
              {"mean_kbps", found.mean_kbps},
              {"mean_multiply_adds", multiply_adds},
              {"air_kbps", found.air_kbps},
              {"min_budget_kbps", or_null(found.min_budget_kbps)},
+             {"wire_kbps", or_null(found.wire_kbps)},
+             {"delay_ms", viewer_delay_ms(scenario)},
              {"video_kbps", video_kbps(scenario)},
              {"spread_ms", scenario.spread().ms}};
-  if (scenario.carrier) point.update(carrier_json(scenario, found.min_budget));
+  if (scenario.carrier) {
+    point.update(carrier_json(scenario, found.min_budget));
+    point["packet_slots"] = scenario.packet_slots();
+  }
   if (const std::optional<Trimmed> trimmed = trimmed_by_cap(scenario)) {
     const std::optional<Cap> cap = cap_of(planner);
-    point.update({{"cap_slots", cap ? Json(cap->slots) : Json()},
+    point.update({{"cap_slots", cap ? Json(scenario.stated(cap->slots)) : Json()},
                   {"trimmed_segments", trimmed->segments},
                   {"bytes_kept", trimmed->bytes_kept},
                   {"worst_cut", trimmed->worst_cut}});

@@ -8,6 +8,7 @@
 
 #include "core/base/parallel.h"
 #include "core/planner/report/assessment.h"
+#include "core/planner/run/best_packets.h"
 #include "core/scenario/file/input_files.h"
 #include "core/scenario/wording.h"
 #include "os/random_id.h"
@@ -50,7 +51,7 @@ Sweep::Sweep(ScenarioRequest base, Grid grid, const std::vector<std::string>& op
     : base_(std::move(base)), grid_(std::move(grid)), settled_(grid_.points()) {
   base_.best_effort = true;
   base_.inputs = std::make_shared<InputFiles>();
-  const Scenario first = load(0).scenario;
+  const Scenario first = load_scenario(grid_.request_at(0, base_)).scenario;
   findings_ = {{"name", first.name}, {"options", options}, {"notes", Json::array()}};
   findings_["belief"] = nullptr;
   findings_["events_left_out"] = 0;
@@ -58,7 +59,7 @@ Sweep::Sweep(ScenarioRequest base, Grid grid, const std::vector<std::string>& op
 
   std::set<std::string> noted;
   for (std::size_t point = 0; point < grid_.points(); ++point) {
-    const LoadedScenario loaded = load(point);
+    const LoadedScenario loaded = load_scenario(grid_.request_at(point, base_));
     if (point == 0 || loaded.scenario.unplanned_events() > 0) {
       findings_["belief"] = belief_in(loaded.scenario);
       findings_["events_left_out"] = loaded.scenario.unplanned_events();
@@ -74,7 +75,7 @@ Sweep::Sweep(ScenarioRequest base, Grid grid, const std::vector<std::string>& op
 }
 
 LoadedScenario Sweep::load(std::size_t point) const {
-  return load_scenario(grid_.request_at(point, base_));
+  return load_with_best_packets(grid_.request_at(point, base_));
 }
 
 void Sweep::plan(bool with_rivals, std::uint32_t threads, const Progress& progress) {

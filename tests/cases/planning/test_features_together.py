@@ -1,7 +1,7 @@
 """Seeded scenarios in which moves, events, streams and peaks coincide. Each figure is applied.
 
 SEEDS=100:600 tests/cases/try T700 tries other seeds, with SLOW=1 also traces and steps,
-and with FADING=1 seats that fade.
+with FADING=1 seats that fade, and with CARRIERS=1 every standard carrier.
 """
 
 import os
@@ -13,6 +13,13 @@ from cases.marks import case
 from cases.planning.scenarios import LTE, TWO_MODES, advice_for, event, group, move, scenario, sizes
 
 SEGMENTS = 40
+SMALL_CARRIERS = [
+    LTE | {"mhz": 5, "mcs": [2, 4], "subframes": 9},
+    LTE | {"mcs": [4], "packet_slots": 2},
+    {"standard": "5g-broadcast", "mhz": 6, "mcs": [1, 3]},
+    {"standard": "nr-mbs", "mhz": 10, "mcs": [3, 6]},
+    {"standard": "wifi", "rates": [6, 12]},
+]
 
 
 def some_channel(draw):
@@ -82,6 +89,8 @@ def some_keys(seed, more_bytes=0):
             keys["mode"] = [mode | radio for mode, radio in zip(TWO_MODES, radios)]
         keys["coding"] = {"bearers": draw.choice(["fixed", "free"])}
         keys["group"] = [each | some_seats(draw, "carrier" in keys) for each in keys["group"]]
+    elif os.environ.get("CARRIERS"):
+        keys["carrier"] = draw.choice(SMALL_CARRIERS)
     elif draw.random() < 0.4:
         keys |= {"mode": TWO_MODES, "coding": {"bearers": draw.choice(["fixed", "free"])}}
         events[0]["mode_loss"] = {"fast": draw.choice([0.1, 0.7])}

@@ -81,7 +81,7 @@ def test_unicast_pays_for_a_rare_bad_seat():
 def wide_cell(mcs, kbps=500, **keys):
     return scenario(
         segment_ms=2000,
-        carrier=LTE | {"mhz": 5, "mcs": mcs},
+        carrier=LTE | {"mhz": 5, "mcs": mcs, "packet_slots": 1},
         video={"layer_kbps": [kbps]},
         group=[group("a", 100, sinr_db=30, fading=False)],
         **keys,

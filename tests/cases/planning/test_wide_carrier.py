@@ -31,7 +31,8 @@ def share_heard(mode: str) -> float:
 @case("Y17")
 def test_a_plan_that_names_no_profile_holds_under_tdl_b100() -> None:
     """It must hold at least if the slots fade apart, which is kinder than any memory."""
-    stadium = EXAMPLES / "lte-stadium.toml", "group.stands.fading.doppler_hz=10"
+    changes = "group.stands.fading.doppler_hz=10", "carrier.packet_slots=1"
+    stadium = EXAMPLES / "lte-stadium.toml", *changes
     budget = layercast("plan", *stadium)["min_budget"]
     base = layercast("plan", *stadium, f"budget={budget}")["layers"][0]
     failure = 1 - at_least(base["source_packets"], base["packets"], share_heard(base["mode"]))
@@ -42,7 +43,8 @@ def test_a_plan_that_names_no_profile_holds_under_tdl_b100() -> None:
 def test_a_further_layer_is_sent_where_it_just_fits_under_drift() -> None:
     seats = {"sinr_db": [10, 30], "fading": {"doppler_hz": 2}, "drift_db": 3}
     file = scenario(
-        carrier=LTE | {"mcs": [4, 14]},
+        carrier=LTE | {"mcs": [4, 14], "packet_slots": 1},
+        overhead_bytes=124,
         video={"layer_kbps": [300, 1000]},
         coding={"mode": ["mcs-4", "mcs-14"]},
         group=[group("stands", 2000, **seats)],

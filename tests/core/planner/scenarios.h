@@ -5,15 +5,16 @@
 #include <string>
 #include <vector>
 
+#include "core/planner/run/best_packets.h"
 #include "core/scenario/load.h"
 
 namespace layercast {
 
 inline Scenario example(const std::string& name, const std::vector<std::string>& settings = {},
                         std::optional<std::uint32_t> phones = {}) {
-  return load_scenario({.file = Path(LAYERCAST_EXAMPLES) / (name + ".toml"),
-                        .phones = phones,
-                        .settings = settings})
+  return load_with_best_packets({.file = Path(LAYERCAST_EXAMPLES) / (name + ".toml"),
+                                 .phones = phones,
+                                 .settings = settings})
       .scenario;
 }
 

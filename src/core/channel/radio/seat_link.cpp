@@ -2,7 +2,11 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
+#include <numbers>
+#include <utility>
 
+#include "core/base/portable_math.h"
 #include "core/channel/radio/fading_chain.h"
 #include "core/channel/radio/fading_process.h"
 
@@ -31,11 +35,28 @@ SeatLink::SeatLink(const RadioLink& link, double placement, std::size_t mode)
                  link.thresholds_db[mode_ - link.first_mode]),
       is_independent_(link.is_independent) {}
 
-RadioBlock::RadioBlock(const RadioLink& link, double start_ms, std::span<const double> slots_ms)
-    : link_(&link), start_ms_(start_ms), slots_ms_(slots_ms) {
+// The worst of n draws from the logistic BLER curve lies 1 + 1/2 + ... + 1/(n - 1) of its scale
+// below the mean. Fades that begin during the packet come on top, at Rayleigh's rate for that loss.
+double SeatLink::packet_loss(const PacketSpan& span) const {
+  const double if_independent = span.loss_of_packet(mean_loss());
+  if (span.is_single() || !propagation_->varies()) return if_independent;
+  double lower_db = 0;
+  for (std::uint32_t draws = 1; draws < span.subframes(); ++draws)
+    lower_db += kToHalfDb / portable_log(9) / draws;
+  const double loss = propagation_->mean_loss_at(margin_db_ - lower_db, mode_);
+  if (loss >= if_independent) return if_independent;
+  const double periods =
+      propagation_->fading().value_or(Fading()).doppler_hz * span.length_ms() / 1000;
+  const double onsets = periods * std::sqrt(-2 * std::numbers::pi * portable_log(1 - loss));
+  return std::min(if_independent, loss + (1 - loss) * (1 - portable_exp(-onsets)));
+}
+
+RadioBlock::RadioBlock(const RadioLink& link, double start_ms, std::span<const double> slots_ms,
+                       PacketSpan span)
+    : link_(&link), start_ms_(start_ms), slots_ms_(slots_ms), span_(std::move(span)) {
   if (link.propagation->has_chain() || SeatLink(link, 0, 0).is_memoryless()) return;
-  times_ = link.propagation->process().times_of(start_ms, slots_ms);
-  powers_.resize(std::size_t{words_for(slots_ms.size())} * kWordSlots);
+  times_ = link.propagation->process().times_of(start_ms, span_.subframes_ms(slots_ms));
+  powers_.resize(std::size_t{words_for(times_.size())} * kWordSlots);
 }
 
 void RadioBlock::turn_to(const Random& random, double placement) {
@@ -47,6 +68,9 @@ void RadioBlock::turn_to(const Random& random, double placement) {
       times_, [powers = powers_.data()](std::uint32_t slot, const auto& power_of) {
         powers[slot] = power_of(0);
       });
+  const std::size_t subframes = span_.subframes();
+  for (std::size_t slot = 0; slot < slots_ms_.size() && subframes > 1; ++slot)
+    powers_[slot] = std::ranges::min(std::span(powers_).subspan(slot * subframes, subframes));
 }
 
 std::uint32_t RadioBlock::first_past(std::uint32_t begin, std::uint32_t end,
@@ -71,7 +95,7 @@ void RadioBlock::draw(std::size_t mode, SlotWords lost) const {
                                std::cref(fade));
     }
     const double loss =
-        seat.is_memoryless() ? seat.mean_loss() : unfaded_loss(seat.margin_db(step));
+        seat.is_memoryless() ? seat.packet_loss(span_) : unfaded_loss(seat.margin_db(step));
     Random errors = spell.fork(kBlockErrors).fork(std::bit_cast<std::uint64_t>(start_ms_));
     for (std::uint32_t slot = begin; slot < end && loss > 0; ++slot) {
       if (errors.uniform() < loss) set_slots(lost, slot, slot + 1);

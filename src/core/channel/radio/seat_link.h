@@ -5,17 +5,20 @@
 #include <span>
 #include <vector>
 
+#include "core/channel/packet_span.h"
 #include "core/channel/radio/propagation.h"
 #include "core/channel/radio/radio_link.h"
 #include "core/channel/slot_bits.h"
 
 namespace layercast::inline channel {
 
-// A block, as the phones of one link meet it. It refers to both arguments, and serves one thread.
+// A block, as the phones of one link meet it. It refers to the link and the times, and serves one
+// thread.
 class RadioBlock {
  public:
   // Its slots start at these rising times after `start_ms` of the run.
-  RadioBlock(const RadioLink& link, double start_ms, std::span<const double> slots_ms);
+  RadioBlock(const RadioLink& link, double start_ms, std::span<const double> slots_ms,
+             PacketSpan span = {});
 
   // `random` names the phone, and is the same for all its blocks.
   void turn_to(const Random& random, double placement);
@@ -29,7 +32,9 @@ class RadioBlock {
   const RadioLink* link_;
   double start_ms_;
   std::span<const double> slots_ms_;
-  // Both are empty unless the link follows the fading process.
+  PacketSpan span_;
+  // Of each subframe, and the least in each slot. Both are empty unless the link follows the fading
+  // process.
   std::vector<std::uint64_t> times_;
   std::vector<float> powers_;
   Random random_{Stream::kRadioLink, {}};
@@ -43,6 +48,8 @@ class SeatLink {
 
   const Propagation& propagation() const { return *propagation_; }
   double mean_loss() const { return propagation_->mean_loss_at(margin_db_, mode_); }
+  // Exact for a signal that neither fades nor drifts. Otherwise no promise rests on it.
+  double packet_loss(const PacketSpan& span) const;
   // Whether each slot is lost by itself, with the mean loss.
   bool is_memoryless() const { return is_independent_ || !propagation_->varies(); }
   bool drifts() const { return !is_independent_ && propagation_->drifts(); }

@@ -98,7 +98,7 @@ LossModel own_losses(LossModel loss) {
 }
 
 LossModel shared_losses(const LossModel& loss) {
-  return {.group_fades = loss.group_fades, .cell_fades = loss.cell_fades};
+  return {.group_fades = loss.group_fades, .cell_fades = loss.cell_fades, .span = loss.span};
 }
 
 double ChainMemory::between(std::uint32_t from, std::uint32_t to) {

@@ -53,7 +53,7 @@ std::vector<PhoneModel> worst_candidates(const Group& group, std::uint32_t segme
     worst = at_each_phase(loss, group.coverage);
   }
 
-  if (own_loss_ranges(loss) && chain_of(loss.process, group.coverage)->alternates) {
+  if (own_loss_ranges(loss) && chain_of(loss.process, group.coverage, loss.span)->alternates) {
     // A chain that nearly always alternates changes fastest, so the grid is finest at that end.
     constexpr double kFinest = 1.0 / 4096;
     constexpr double kCoarsest = 1.0 / 16;

@@ -248,7 +248,7 @@ std::span<const PlacedLayer> PlacedSegment::needed_in(std::size_t first, std::si
   const auto wanted = std::span(layers).first(end).subspan(first);
   if (wanted.empty() || !std::ranges::all_of(wanted, is_empty)) return wanted;
   const auto all_lost = [&](const PlacedLayer& layer) {
-    return whole_power(mean_loss(in_mode(loss, layer.allocation.mode), 1), layer.slots.size());
+    return whole_power(packet_loss(in_mode(loss, layer.allocation.mode), 1), layer.slots.size());
   };
   return {std::ranges::min_element(headers, {}, all_lost), 1};
 }

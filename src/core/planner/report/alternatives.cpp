@@ -5,11 +5,13 @@
 #include <mutex>
 
 #include "core/base/parallel.h"
+#include "core/planner/run/best_packets.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/run/prices.h"
 #include "core/planner/video/cap_choice.h"
 #include "core/scenario/cap.h"
+#include "core/scenario/open_profile.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -144,7 +146,7 @@ class OfferSearch {
 
   // The plan that a refusal shows has already taken these searches.
   bool fits_in(Planner::Memory& memory, bool shed_peaks) const {
-    if (!has_own_packets_ && !has_events() && !scenario_.video.capped)
+    if (!has_own_packets_ && !has_events() && !scenario_.video.capped && !scenario_.packet_choice)
       return memory.has_room(shed_peaks);
     Scenario changed = memory.assumed();
     changed.shed_peaks = shed_peaks;
@@ -163,7 +165,9 @@ class OfferSearch {
 
 }  // namespace
 
-bool fits(const Scenario& scenario) {
+bool fits(const Scenario& given) {
+  Scenario scenario = with_best_packets(given);
+  meet_neediest_profiles(scenario);
   const bool has_own_packets = !scenario.coding.packets.empty();
   if (!has_own_packets && scenario.unplanned_events() == scenario.events.size())
     return has_room_for(with_lowest_cap(scenario));

@@ -28,8 +28,8 @@ struct Alternatives {
   std::optional<std::uint32_t> spread_ms;
 };
 
-// Whether the planner keeps the promises in the scenario's budget.
-bool fits(const Scenario& scenario);
+// Whether the planner keeps the promises in the scenario's budget. It chooses the packets anew.
+bool fits(const Scenario& given);
 
 // The scenario has been planned with each change and no other, so with the user's own packets if it
 // has any, and kept its promises.

@@ -3,43 +3,50 @@
 #include <algorithm>
 
 #include "core/base/parallel.h"
-#include "core/coding/header/sizes.h"
 #include "core/planner/report/event_assessment.h"
 #include "core/planner/run/best_bitrate.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/video/cap_choice.h"
 #include "core/scenario/source.h"
+#include "core/scenario/wire.h"
 
 namespace layercast::inline planner {
 namespace {
 
-double air_kbps(const PlannedRun& run, const Attendance& is_sent = {}) {
+struct AirRate {
+  double kbps = 0;
+  double wire_kbps = 0;
+};
+
+AirRate air_rate(const PlannedRun& run, const Attendance& is_sent = {}) {
   const Problem& problem = run.policy().problem();
   const Scenario& scenario = problem.scenario();
   const std::vector<SizeClass> classes =
       is_sent ? problem.classes_met_by(is_sent, {})
               : std::vector(run.classes().begin(), run.classes().end());
-  double bytes = 0;
+  AirRate rate;
   for (std::size_t index = 0; index < run.classes().size(); ++index) {
     const Split& split = run.split(index);
     for (std::size_t layer = 0; layer < split.packets.size(); ++layer) {
+      const double per_byte = classes[index].share * split.packets[layer] * 8 / scenario.segment_ms;
       const std::uint32_t video = scenario.packet_bytes_in(split.modes[layer]);
       const std::size_t sources = divide_up(run.classes()[index].sizes[layer], video);
-      bytes += classes[index].share * split.packets[layer] *
-               static_cast<double>(kPacketHeaderBytes + payload_bytes(video, sources));
+      rate.kbps += per_byte * (kPacketHeaderBytes + payload_bytes(video, sources));
+      rate.wire_kbps +=
+          per_byte * wire_bytes(datagram_bytes(video, sources, scenario.coding.signing));
     }
   }
-  return 8 * bytes / scenario.segment_ms;
+  return rate;
 }
 
 // With a choice of modes, only the plans at that budget tell how large its packets are.
-std::optional<double> min_budget_kbps(Planner::Memory& memory) {
+std::optional<AirRate> min_budget_rate(Planner::Memory& memory) {
   const Planner::Memory::Search& found = memory.search();
   if (!found.leanest) return std::nullopt;
   const SmallestBudget& least = found.budgets.least();
   if (memory.given().modes.size() < 2 || least.slots() != found.min_slots())
-    return air_kbps(*found.leanest->run);
-  return air_kbps(
+    return air_rate(*found.leanest->run);
+  return air_rate(
       *best_bitrate(least, found.peak_slots(), memory.fixed_spread(), least.policy.budget)->run);
 }
 
@@ -59,11 +66,16 @@ Assessment assess_plan(const Planner& planner, const Progress& progress) {
                         .peak_budget = found.peak_slots(),
                         .min_budget_modes = memory.on_leanest_bearers().settled().coding.modes,
                         .limiting_group = limiting ? scenario.groups[*limiting].name : "",
-                        .air_kbps = air_kbps(run, is_sent),
+                        .air_kbps = air_rate(run, is_sent).kbps,
                         .used_slots = run.policy().used_slots()};
   side_by_side(
       threads_for(assessment.used_slots), [&] { memory.prediction(); },
-      [&] { assessment.min_budget_kbps = min_budget_kbps(memory.on_leanest_bearers()); },
+      [&] {
+        if (const std::optional<AirRate> rate = min_budget_rate(memory.on_leanest_bearers())) {
+          assessment.min_budget_kbps = rate->kbps;
+          assessment.wire_kbps = rate->wire_kbps;
+        }
+      },
       [&] {
         assessment.limiting = view_of(planner, neediest_under(found.budgets.peak().policy).segment);
         if (planner.scenario().assumption != Assumption::kNone)

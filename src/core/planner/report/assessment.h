@@ -36,8 +36,9 @@ struct Assessment {
   std::optional<std::uint32_t> peak_budget;
   // The fixed bearers of those three, if there are any. The plan may have others.
   std::vector<std::uint8_t> min_budget_modes;
-  // What the packets take on air at `min_budget`.
+  // What the packets take on air at `min_budget`, and the same with signatures, UDP and IP.
   std::optional<double> min_budget_kbps;
+  std::optional<double> wire_kbps;
   // Empty if no group is promised anything.
   std::string limiting_group;
   // The segment that needs the most slots.

@@ -59,7 +59,7 @@ void add_links(const Scenario& scenario, std::size_t index, std::vector<UnicastL
     UnicastLink link{index, each.weight * group.coverage, group.target_layer,
                      scenario.ladder_of(group)};
     for (const LossModel& loss : channels)
-      link.arrivals.push_back((1 - mean_loss(loss, each.phone.placement)) * (1 - loss.corrupt));
+      link.arrivals.push_back((1 - packet_loss(loss, each.phone.placement)) * (1 - loss.corrupt));
     links.push_back(std::move(link));
   }
 }

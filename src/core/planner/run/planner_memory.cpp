@@ -124,7 +124,7 @@ const Planner::Memory::Search& Planner::Memory::search(const Progress& progress)
     constexpr std::string_view kTask = "planning";
     progress(kTask, 0, 2);
     Search found{budgets_with(given_.shed_peaks, [&](std::uint32_t slots) {
-      progress("planning, at " + std::to_string(slots) + " slots", 0, 2);
+      progress("planning, at " + std::to_string(given_.stated(slots)) + " slots", 0, 2);
     })};
     progress(kTask, 1, 2);
     if (!given_.coding.packets.empty()) {

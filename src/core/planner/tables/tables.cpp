@@ -85,7 +85,7 @@ double usual_rate(const Scenario& scenario, std::uint8_t mode) {
   constexpr double kMargin = 1.1;
   double heard = 0;
   for (const Group& group : scenario.groups) {
-    heard += group.phones * (1 - mean_loss(in_mode(group.loss, mode), 0.5));
+    heard += group.phones * (1 - packet_loss(in_mode(group.loss, mode), 0.5));
   }
   // Rounded, so that the number of phones leaves a large crowd's plan alone.
   return std::round(100 * kMargin / std::max(heard / scenario.phones(), kLeastHeard)) / 100;
@@ -157,7 +157,7 @@ Rates Tables::find_rates(std::size_t layer, std::uint8_t mode, double most_packe
   for (std::size_t index = 0; index < promises_.owners.size(); ++index) {
     const Lane& lane = promises_.odds.lanes()[index];
     if (layer < lane.first || layer >= lane.end) continue;
-    const double heard = 1 - mean_loss(in_mode(*lane.phone.loss, mode), lane.phone.placement);
+    const double heard = 1 - packet_loss(in_mode(*lane.phone.loss, mode), lane.phone.placement);
     if (heard <= 0 && promises_.weights[index / kQuad][index % kQuad] > lane.rarity) {
       return {1 / kLeastHeard, std::max(most_packets / sources, 1 / kLeastHeard), true,
               promises_.owners[index]};

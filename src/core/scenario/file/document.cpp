@@ -94,10 +94,12 @@ void remove_rivals(Json& table, std::string_view key) {
 void add_standard_modes(Json& values, std::string_view path) {
   const std::optional<std::string_view> rest = path_after("mode", path);
   const Json carrier = values.value("carrier", Json());
-  if (!rest || !carrier.contains("standard") || !carrier.contains("mcs")) return;
-  for (const Json& mcs : carrier["mcs"]) {
-    if (!mcs.is_number()) continue;
-    const std::string name = "mcs-" + mcs.dump();
+  if (!rest || !carrier.contains("standard")) return;
+  const bool has_rates = carrier.contains("rates");
+  for (const Json& item : carrier.value(has_rates ? "rates" : "mcs", Json())) {
+    if (!item.is_number()) continue;
+    const std::string number = to_text(item.get<double>());
+    const std::string name = has_rates ? number + "-mbps" : "mcs-" + number;
     if (!path_after(name, *rest) && !path_after("*", *rest)) continue;
     Json& modes = values["mode"];
     if (!modes.is_array() && !modes.is_null()) modes = Json::array({modes});

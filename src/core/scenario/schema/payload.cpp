@@ -1,33 +1,38 @@
-// What the headers leave of a transport block.
+// What the headers leave of transport blocks.
+#include <algorithm>
+
 #include "core/coding/header/sizes.h"
-#include "core/scenario/lte_broadcast.h"
 #include "core/scenario/schema/schema.h"
+#include "core/scenario/wire.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
 namespace {
 
-std::uint32_t header_bytes(const Setting& document) {
-  constexpr std::uint32_t kSignatureUdpAndIpv4 = kSignatureBytes + 8 + 20;
-  constexpr std::uint32_t kOwnBytes = 64;
-  static_assert(kOwnBytes >= kPacketHeaderBytes + kTrailerBytes);
+// The most that a datagram has beside its video, which is in a layer of one packet.
+constexpr std::uint32_t kBesideVideo = datagram_bytes(0, 1, Signing::kPacket);
+
+// Of a packet in one block and one IP fragment.
+std::uint32_t header_bytes(const Setting& document, const LinkHeaders& link = {}) {
   if (const Setting overhead = document["overhead_bytes"])
-    return kOwnBytes + overhead.whole(0, kMaxPacketBytes);
-  return kOwnBytes + kSignatureUdpAndIpv4 +
-         (document["carrier"]["standard"] ? kLteRlcAndMacBytes : 0);
+    return kBesideVideo - kSignatureBytes + overhead.whole(0, kMaxPacketBytes);
+  return wire_bytes(kBesideVideo) + link.in_each_block + link.of_datagram;
 }
 
 }  // namespace
 
-std::uint32_t payload_of_block(const Setting& asking, std::uint32_t block_bytes,
-                               const Setting& document) {
-  const std::uint32_t headers = header_bytes(document);
-  if (block_bytes <= headers) {
-    asking.refuse("a block of " + counted(block_bytes, "byte") +
-                  " has no room for video, since the packet header and overhead_bytes take " +
-                  with_commas(headers));
+std::uint32_t payload_of_blocks(std::uint32_t block_bytes, std::uint32_t blocks,
+                                const LinkHeaders& link, const Setting& document) {
+  std::int64_t room = std::int64_t{block_bytes} * blocks - header_bytes(document, link) -
+                      std::int64_t{link.in_each_block} * (blocks - 1);
+  auto in_fragments = static_cast<std::int64_t>(kBytesInFragment - kUdpBytes - kBesideVideo);
+  std::int64_t most = 0;
+  while (room > most) {
+    most = std::min(room, in_fragments);
+    room -= static_cast<std::int64_t>(kIpv4Bytes + link.of_fragment);
+    in_fragments += static_cast<std::int64_t>(kBytesInFragment);
   }
-  return block_bytes - headers;
+  return most;
 }
 
 std::uint32_t read_payload(const Setting& mode, const Setting& document) {
@@ -35,8 +40,14 @@ std::uint32_t read_payload(const Setting& mode, const Setting& document) {
     return mode["packet_bytes"].whole(1, kMaxPacketBytes);
   }
   const Setting block = mode["block_bytes"];
-  const std::uint32_t largest = kMaxPacketBytes + header_bytes(document);
-  return payload_of_block(block, block.whole(1, largest), document);
+  const std::uint32_t headers = header_bytes(document);
+  const std::uint32_t bytes = block.whole(1, kMaxPacketBytes + headers);
+  if (bytes <= headers) {
+    block.refuse("a block of " + counted(bytes, "byte") +
+                 " has no room for video, since the packet header and overhead_bytes take " +
+                 with_commas(headers));
+  }
+  return bytes - headers;
 }
 
 void refuse_idle_overhead(const Setting& document) {

@@ -56,15 +56,26 @@ void read_spread(const Setting& document, Scenario& scenario) {
   }
 }
 
-void read_air_time(const Setting& document, Scenario& scenario) {
+void read_times(const Setting& document, Scenario& scenario) {
   read_if_given(document["segments"], 1, kMaxSegments, scenario.segments);
   read_if_given(document["segment_ms"], 1, kMaxSegmentMs, scenario.segment_ms);
   read_if_given(document["deadline_ms"], 0, kMaxDeadlineMs, scenario.deadline_ms);
-  scenario.budget = read_budget(document, scenario);
-  if (std::uint64_t{scenario.budget} * scenario.packet_bytes > kMaxAirBytes) {
-    document["budget"].refuse("times packet_bytes passes the limit of " +
-                              counted(kMaxAirBytes, "byte") + " a segment");
+}
+
+// The carrier, the modes, the budget and the air time.
+void read_radio(const Setting& document, Scenario& scenario, const Attachments& attachments) {
+  if (document["carrier"]["standard"] && !attachments.are_stored()) {
+    scenario.air = read_standard_air(document, scenario);
+    // What follows is checked against the roomiest packets.
+    take_shape(read_packet_shapes(document, scenario.segment_ms).back(), scenario);
+    return;
   }
+  read_modes(document, scenario);
+  scenario.carrier =
+      read_own_carrier(document["carrier"], scenario.modes.size(), attachments.are_stored());
+  refuse_idle_overhead(document);
+  read_budget(document, scenario);
+  scenario.air = read_air(document["air"], scenario, attachments);
 }
 
 void read_promise(const Setting& document, Scenario& scenario) {
@@ -156,17 +167,8 @@ Scenario read_scenario(const Setting& document, Attachments& attachments) {
   Scenario scenario;
   if (document["name"]) scenario.name = read_name(document["name"]);
   if (document["seed"]) scenario.seed = document["seed"].whole();
-  scenario.carrier = read_carrier(document["carrier"]);
-  const bool is_standard = scenario.carrier && scenario.carrier->is_standard;
-  if (is_standard) {
-    read_standard_modes(document, scenario);
-  } else {
-    read_modes(document, scenario);
-  }
-  refuse_idle_overhead(document);
-  read_air_time(document, scenario);
-  scenario.air = is_standard ? std::optional(read_standard_air(document, scenario))
-                             : read_air(document["air"], scenario, attachments);
+  read_times(document, scenario);
+  read_radio(document, scenario, attachments);
   read_spread(document, scenario);
   read_promise(document, scenario);
   read_video(document, scenario, attachments);
@@ -188,6 +190,7 @@ Scenario read_scenario(const Setting& document, Attachments& attachments) {
     for (const Setting& fault : faults.list(kMaxFaults))
       scenario.faults.push_back(read_fault(fault));
   }
+  if (attachments.are_stored()) span_channels(scenario);
   return scenario;
 }
 

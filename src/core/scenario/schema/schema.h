@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/scenario/limits.h"
+#include "core/scenario/packet_choice.h"
 #include "core/scenario/scenario.h"
 #include "core/scenario/schema/setting.h"
 
@@ -21,6 +22,7 @@ inline constexpr std::array<std::string_view, 2> kBearerNames{"free", "fixed"};
 inline constexpr std::array<std::string_view, 2> kSigningNames{"packet", "layer"};
 
 inline constexpr Bounds kIntervalsMs{kMinIntervalMs, kMaxIntervalMs};
+inline constexpr Bounds kCarrierSize = Bounds::above(0, 1e9);
 inline constexpr Bounds kSinrDb{-kMaxSinrDb, kMaxSinrDb};
 
 // A table may have only one key from each of these sets.
@@ -54,14 +56,20 @@ Scenario read_scenario(const Setting& document, Attachments& attachments);
 void assume_channels_of(const Setting& document, const Setting& changed, Scenario& scenario,
                         Attachments& attachments);
 
+// The last step for a standard carrier, whose channels are still those of one subframe. It leaves
+// the scenario in the sturdiest shape.
+void open_packet_choice(const Setting& document, bool assumes_independent, Scenario& scenario);
+
 // The parts of read_scenario. Each relies on the fields that come before its own in Scenario.
-std::optional<Carrier> read_carrier(const Setting& table);
-std::uint32_t read_budget(const Setting& document, const Scenario& scenario);
-// These three are for a carrier with a standard.
-void read_standard_modes(const Setting& document, Scenario& scenario);
+std::optional<Carrier> read_own_carrier(const Setting& table, std::size_t modes, bool is_stored);
+void read_budget(const Setting& document, Scenario& scenario);
+// These four are for a carrier with a standard.
+Standard read_standard(const Setting& table);
+// Those that the document allows: at least one, the sturdiest first and the roomiest last.
+std::vector<PacketShape> read_packet_shapes(const Setting& document, std::uint32_t segment_ms);
 // For the modes of `carrier`, with the document's own thresholds and margin.
 void read_standard_thresholds(const Setting& document, const Setting& carrier, Scenario& scenario);
-AirWindows read_standard_air(const Setting& document, const Scenario& scenario);
+std::optional<AirWindows> read_standard_air(const Setting& document, const Scenario& scenario);
 std::optional<AirWindows> read_air(const Setting& table, const Scenario& scenario,
                                    const Attachments& attachments);
 // The video also settles `segments`, if the document does not.
@@ -95,10 +103,10 @@ std::vector<std::string> trace_sources(const LossModel& model);
 // Refuses the setting that asks for them if the scenario has no modes.
 std::vector<std::string_view> mode_names(const Setting& asking, const Scenario& scenario);
 
-// The block less the packet header and the document's `overhead_bytes`. Refuses the setting that
-// asks if nothing is left.
-std::uint32_t payload_of_block(const Setting& asking, std::uint32_t block_bytes,
-                               const Setting& document);
+// The video that one packet can have in so many of a standard's blocks, with the document's
+// `overhead_bytes`. It may be 0.
+std::uint32_t payload_of_blocks(std::uint32_t block_bytes, std::uint32_t blocks,
+                                const LinkHeaders& link, const Setting& document);
 std::uint32_t read_payload(const Setting& mode, const Setting& document);
 void refuse_idle_overhead(const Setting& document);
 

@@ -213,8 +213,8 @@ Coding read_coding(const Setting& table, const Scenario& scenario) {
     table["packets"].refuse("cannot go with video.capped, whose cap is for the planner's packets");
   const std::uint32_t slots = std::reduce(coding.packets.begin(), coding.packets.end());
   if (slots > scenario.budget) {
-    table["packets"].refuse("takes " + counted(slots, "slot") + ", but the budget is " +
-                            std::to_string(scenario.budget));
+    table["packets"].refuse("takes " + counted(scenario.stated(slots), "slot") +
+                            ", but the budget is " + std::to_string(scenario.stated_budget()));
   }
   return coding;
 }

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "core/scenario/carriers/lte.h"
 #include "core/scenario/load_fixture.h"
-#include "core/scenario/lte_broadcast.h"
 #include "core/scenario/run_settings.h"
 
 namespace layercast {
@@ -19,6 +19,8 @@ const std::string kOwnRadio = R"(carrier = { slots_per_s = 600, mhz = 6 }
 mode = [{ name = "slow", block_bytes = 999 }, { name = "fast", packet_bytes = 2000 }])" +
                               kCrowd;
 
+double threshold_of(std::uint32_t mcs) { return lte_mode(10, kLteSpacingKhz, mcs).threshold_db(); }
+
 class CarrierKeys : public Load {};
 
 TEST_F(CarrierKeys, AStandardGivesTheBudgetTheAirAndTheModes) {
@@ -28,9 +30,9 @@ TEST_F(CarrierKeys, AStandardGivesTheBudgetTheAirAndTheModes) {
   EXPECT_NEAR(scenario.timing().slot_ms(), 1, 1e-9);
   ASSERT_EQ(scenario.modes.size(), 3);
   EXPECT_EQ(scenario.modes[1].name, "mcs-9");
-  EXPECT_EQ(scenario.modes[1].packet_bytes, 839);
-  EXPECT_EQ(scenario.modes[1].sinr_db, lte_threshold_db(10, 9));
-  EXPECT_EQ(scenario.packet_bytes, 2321);
+  EXPECT_EQ(scenario.modes[1].packet_bytes, 867);
+  EXPECT_EQ(scenario.modes[1].sinr_db, threshold_of(9));
+  EXPECT_EQ(scenario.packet_bytes, 2327);
   EXPECT_EQ(scenario.carrier_share(100), 0.5);
   EXPECT_EQ(scenario.mhz(100), 2.0);
 }
@@ -44,22 +46,22 @@ TEST_F(CarrierKeys, OnlyAStandardFixesTheBearersUnasked) {
 TEST_F(CarrierKeys, TheMarginShiftsEveryThreshold) {
   const std::string own = R"(mode = [{ name = "mcs-9", sinr_db = 6 }])";
   const Scenario scenario = load(kLte + own, {"carrier.margin_db=2"}).scenario;
-  EXPECT_EQ(scenario.modes[0].sinr_db, lte_threshold_db(10, 4) + 2);
+  EXPECT_EQ(scenario.modes[0].sinr_db, threshold_of(4) + 2);
   EXPECT_EQ(scenario.modes[1].sinr_db, 8.0);
 }
 
 TEST_F(CarrierKeys, AThresholdCanBeSetWithoutItsTable) {
   const Scenario two = load(kLte, {"mode.mcs-9.sinr_db=6", "mode.mcs-20.sinr_db=17"}).scenario;
-  EXPECT_EQ(two.modes[0].sinr_db, lte_threshold_db(10, 4));
+  EXPECT_EQ(two.modes[0].sinr_db, threshold_of(4));
   EXPECT_EQ(two.modes[1].sinr_db, 6.0);
   EXPECT_EQ(two.modes[2].sinr_db, 17.0);
   EXPECT_EQ(load(kLte, {"carrier.mcs=9", "mode.*.sinr_db=5"}).scenario.modes[0].sinr_db, 5.0);
 }
 
 TEST_F(CarrierKeys, HeadersComeOffABlockButNotOffAPayload) {
-  EXPECT_EQ(load(kOwnRadio).scenario.modes[0].packet_bytes, 843);
+  EXPECT_EQ(load(kOwnRadio).scenario.modes[0].packet_bytes, 871);
   const Scenario scenario = load(kOwnRadio, {"overhead_bytes=0"}).scenario;
-  EXPECT_EQ(scenario.modes[0].packet_bytes, 935);
+  EXPECT_EQ(scenario.modes[0].packet_bytes, 963);
   EXPECT_EQ(scenario.modes[1].packet_bytes, 2000);
 }
 
@@ -74,8 +76,8 @@ TEST_F(CarrierKeys, ARunStoresWhatTheStandardGave) {
   EXPECT_EQ(serialize(stored), serialize(settings));
   EXPECT_EQ(stored.scenario.mhz(600), 6.0);
   EXPECT_EQ(stored.scenario.coding.bearers, Bearers::kFixed);
-  EXPECT_EQ(stored.scenario.modes[1].packet_bytes, 839);
-  EXPECT_EQ(stored.scenario.modes[1].sinr_db, lte_threshold_db(10, 9) + 1.5);
+  EXPECT_EQ(stored.scenario.modes[1].packet_bytes, 867);
+  EXPECT_EQ(stored.scenario.modes[1].sinr_db, threshold_of(9) + 1.5);
 }
 
 TEST_F(CarrierKeys, WhatAStandardCannotBeIsRefusedWithTheCause) {
@@ -83,7 +85,6 @@ TEST_F(CarrierKeys, WhatAStandardCannotBeIsRefusedWithTheCause) {
            {"budget=601", "more than the carrier's 600 slots"},
            {"carrier.standard=lte", "lte-broadcast"},
            {"carrier.mhz=7", "3, 5, 10, 15 or 20"},
-           {"carrier.mhz=3", "a block of 133 bytes has no room"},
            {"carrier.mcs=[9,9]", "repeats MCS 9"},
            {"carrier.mcs=26", "from 0 to 25"},
            {"carrier.subframes=11", "from 1 to 10"},
@@ -100,7 +101,7 @@ TEST_F(CarrierKeys, WhatAnotherRadioCannotBeIsRefusedWithTheCause) {
            {"segment_ms=1", "has 0 slots"},
            {"carrier.slots_per_s=1e8", "give a budget too"},
            {"carrier.margin_db=1", "needs standard"},
-           {"mode.slow.block_bytes=156", "has no room"},
+           {"mode.slow.block_bytes=128", "has no room"},
            {"mode=[{name='slow',block_bytes=700,packet_bytes=500}]", "conflicts with"}}) {
     EXPECT_THAT(refusal(kOwnRadio, {setting}), HasSubstr(cause));
   }

@@ -3,8 +3,8 @@
 
 #include "core/channel/radio/propagation.h"
 #include "core/channel/radio/seat_link.h"
+#include "core/scenario/carriers/lte.h"
 #include "core/scenario/load_fixture.h"
-#include "core/scenario/lte_broadcast.h"
 #include "core/scenario/run_settings.h"
 
 namespace layercast {
@@ -94,8 +94,9 @@ TEST_F(Load, AFrozenRunKeepsTheThresholdsOfItsFileForThePlanner) {
       stored("carrier = { standard = 'lte-broadcast', mhz = 10, mcs = 4, margin_db = 1 }\n" +
                  kStart + keys,
              {"carrier.margin_db=3", "carrier.mhz=20", "carrier.mcs=9"});
-  EXPECT_THAT(thresholds(lte), ElementsAre(lte_threshold_db(20, 9) + 3));
-  EXPECT_THAT(thresholds(as_assumed(lte)), ElementsAre(lte_threshold_db(20, 9) + 1));
+  EXPECT_THAT(thresholds(lte), ElementsAre(lte_mode(20, kLteSpacingKhz, 9).threshold_db() + 3));
+  EXPECT_THAT(thresholds(as_assumed(lte)),
+              ElementsAre(lte_mode(20, kLteSpacingKhz, 9).threshold_db() + 1));
 }
 
 TEST_F(Load, ARunStoresItsRadioLinksAndWhatWasAssumedOfThem) {

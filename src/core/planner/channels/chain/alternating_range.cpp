@@ -87,7 +87,7 @@ class AlternatingRange {
 bool stands_for_alternating(const PhoneModel& phone) {
   const auto* bursts = std::get_if<SlotBursts>(&phone.loss->process);
   return phone.placements > 0 && bursts != nullptr && bursts->loss.best < bursts->loss.worst &&
-         chain_of(*bursts, phone.placement)->alternates;
+         chain_of(*bursts, phone.placement, phone.loss->span)->alternates;
 }
 
 std::vector<WeightedPhone> above_worst_of_range(const UsedSlots& slots, const PhoneModel& phone) {

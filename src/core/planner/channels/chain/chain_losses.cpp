@@ -17,11 +17,6 @@ constexpr Tilts kReaches{0, 0.2, 0.3, 0.45, 0.55, 0.65, 0.8, 1};
 // Neighbours share their exponentials.
 constexpr std::size_t kWeightsAtOnce = 32;
 
-std::optional<TwoStateChain> shared_chain(const std::optional<SharedFades>& fades) {
-  if (!fades) return std::nullopt;
-  return chain_of(TimedBursts{{fades->loss, fades->loss}, fades->burst_ms}, 0);
-}
-
 void draw_chain(const ChainTable& table, std::uint64_t seed, std::span<Lanes> lost,
                 std::span<Lanes> heard) {
   // Beyond this, a coin for every lane is as quick.
@@ -48,14 +43,17 @@ void draw_chain(const ChainTable& table, std::uint64_t seed, std::span<Lanes> lo
 void ChainLosses::describe(const PhoneModel& phone, std::uint8_t mode, PhoneChannel& channel) {
   // Not by in_mode(), which would copy each of thousands of spots.
   const LossModel& model = *phone.loss;
-  channel.chains = {
-      meets_trace(phone, mode) ? std::nullopt : chain_of(model.process, phone.placement),
-      shared_chain(model.group_fades), shared_chain(model.cell_fades)};
+  const auto shared_chain = [&](const std::optional<SharedFades>& fades) {
+    return fades ? chain_of(fades->process(), 0, model.span) : std::nullopt;
+  };
+  channel.chains = {meets_trace(phone, mode) ? std::nullopt
+                                             : chain_of(model.process, phone.placement, model.span),
+                    shared_chain(model.group_fades), shared_chain(model.cell_fades)};
   // Beside a seat there is mostly none of its own, which would take as long to draw.
   if (auto& own = channel.chains.front(); own && own->bad_share == 0 && own->loss_good == 0)
     own.reset();
-  channel.independent_loss =
-      (mode < model.modes.size() ? model.modes[mode].extra : model.extra).at(phone.placement);
+  channel.independent_loss = model.span.loss_of_packet(
+      (mode < model.modes.size() ? model.modes[mode].extra : model.extra).at(phone.placement));
 }
 
 ChainLosses::ChainLosses(const UsedSlots& slots, const PathMix& mix, std::uint8_t mode)

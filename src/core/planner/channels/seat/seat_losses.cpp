@@ -20,7 +20,7 @@ void SeatLosses::describe(const PhoneModel& phone, std::uint8_t mode, PhoneChann
   if (!phone.loss->radio) return;
   const SeatLink link(*phone.loss->radio, phone.placement, mode);
   if (link.is_memoryless()) {
-    channel.independent_loss = either(channel.independent_loss, link.mean_loss());
+    channel.independent_loss = either(channel.independent_loss, link.packet_loss(phone.loss->span));
   } else if (link.drifts()) {
     // Most failures lie far down the drift, and the few that a sample may miss weigh more.
     channel.sampled = {.usual_margin = 0.06, .unseen_weight = LeaningDrift::kShifts};
@@ -45,7 +45,8 @@ SeatLosses::SeatLosses(const UsedSlots& slots, const PathMix& mix, std::uint8_t 
           {link, std::vector<float>(link.drifts() ? 2 * SlowDrift::kMostSteps + 1 : 1, -1)});
     const Propagation* const its = &link.propagation();
     if (signals_.empty() || signals_.back().propagation != its)
-      signals_.push_back({its, its->process().times_of(0, slots.ms)});
+      signals_.push_back(
+          {its, its->process().times_of(0, phone.loss->span.subframes_ms(slots.ms))});
     signals_.back().seats[word] = seats_.size() - 1;
   }
   if (mix.rarity < 1 && slots.size() > 1 && seats_.front().link.drifts())
@@ -96,7 +97,9 @@ void SeatLosses::draw(BatchKeys& keys, PathBatch& batch) {
         std::array<float, kManyPhones> levels{};
         levels.fill(-1);
         const Spell* next = first;
-        const auto lose = [&](std::uint32_t slot, const auto& power_of) {
+        const std::uint32_t in_packet = signal.times.size() / slots_ms_.size();
+        const auto lose = [&](std::uint32_t subframe, const auto& power_of) {
+          const std::uint32_t slot = subframe / in_packet;
           for (; next->slot == slot; ++next) levels[next->phone] = next->level;
           Half* const halves = reinterpret_cast<Half*>(&heard[slot]);
 #pragma GCC unroll 1

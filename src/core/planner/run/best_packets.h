@@ -1,0 +1,18 @@
+// Chooses among the shapes that a standard carrier's packets can have: how many subframes each
+// spans, or Wi-Fi's rate. The rest of the planner sees only the scenario in that shape, and
+// certifies it like any other. So no promise rests on the choice.
+#pragma once
+
+#include "core/scenario/load.h"
+
+namespace layercast::inline planner {
+
+// In the shape for which the tables expect the least air time, whatever the budget.
+Scenario with_best_packets(const Scenario& scenario);
+
+// As every command loads a scenario.
+inline LoadedScenario load_with_best_packets(const ScenarioRequest& request) {
+  return load_scenario(request, with_best_packets);
+}
+
+}  // namespace layercast::inline planner

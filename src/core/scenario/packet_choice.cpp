@@ -1,0 +1,136 @@
+#include "core/scenario/packet_choice.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "core/channel/radio/propagation.h"
+#include "core/scenario/layer_limit.h"
+
+namespace layercast::inline scenario {
+namespace {
+
+void for_each_channel(Scenario& scenario, const auto& change) {
+  const auto change_both = [&](auto& owner) {
+    change(owner.loss);
+    if (owner.assumed) change(*owner.assumed);
+  };
+  std::ranges::for_each(scenario.groups, change_both);
+  std::ranges::for_each(scenario.events, change_both);
+}
+
+void keep_only(std::uint8_t mode, Scenario& scenario) {
+  scenario.modes = {Mode(scenario.modes[mode])};
+  std::ranges::fill(scenario.coding.modes, 0);
+  const auto narrow = [&](std::shared_ptr<const Propagation>& its) {
+    its = std::make_shared<const Propagation>(its->fading(), its->drift(), its->antennas(),
+                                              std::vector{*scenario.modes.front().code_rate});
+  };
+  for_each_channel(scenario, [&](LossModel& model) {
+    const bool has_modes = !model.modes.empty();
+    model = in_mode(model, mode);
+    if (has_modes) model.modes = {{.extra = std::exchange(model.extra, {})}};
+    if (!model.radio) return;
+    model.radio->first_mode = 0;
+    narrow(model.radio->propagation);
+    std::ranges::for_each(model.radio->open_profiles, narrow);
+  });
+}
+
+// Spots that were shared stay so.
+void span_traces(Scenario& scenario) {
+  std::map<std::pair<std::shared_ptr<const LossTrace>, double>, std::shared_ptr<const LossTrace>>
+      known;
+  const auto span_replay = [&](TraceReplay& replay) {
+    for (std::shared_ptr<const LossTrace>& spot : replay.spots) {
+      std::shared_ptr<const LossTrace>& spanned = known[{spot, replay.interval_ms}];
+      if (!spanned) {
+        spanned = std::make_shared<const LossTrace>(
+            scenario.carrier->span.trace_of_packets(*spot, replay.interval_ms));
+      }
+      spot = spanned;
+    }
+  };
+  for_each_channel(scenario, [&](LossModel& model) {
+    if (auto* replay = std::get_if<TraceReplay>(&model.process)) span_replay(*replay);
+    for (ModeLoss& mode : model.modes) {
+      if (mode.trace) span_replay(*mode.trace);
+    }
+  });
+}
+
+Scenario in_shape(Scenario scenario, const PacketShape& shape) {
+  const PacketChoice& choice = *scenario.packet_choice;
+  take_shape(shape, scenario);
+  for (std::size_t group = 0; group < choice.groups.size(); ++group) {
+    scenario.groups[group].loss = choice.groups[group].loss;
+    scenario.groups[group].assumed = choice.groups[group].assumed;
+  }
+  scenario.events = choice.events;
+  scenario.assumption = choice.assumption;
+  if (shape.only_mode) keep_only(*shape.only_mode, scenario);
+  if (!shape.carrier.span.is_single()) span_traces(scenario);
+  span_channels(scenario);
+  if (choice.assumes_independent) assume_independent(scenario);
+  return scenario;
+}
+
+bool is_within_layer_limit(const Scenario& scenario) {
+  const std::vector<std::uint8_t>& given = scenario.coding.modes;
+  const std::size_t largest =
+      std::ranges::max_element(scenario.modes, {}, &Mode::packet_bytes) - scenario.modes.begin();
+  for (std::size_t layer = 0; layer < scenario.video.layers(); ++layer) {
+    if (!has_room_for_layer(scenario, given.empty() ? largest : given[layer], layer)) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+void take_shape(const PacketShape& shape, Scenario& scenario) {
+  scenario.carrier = shape.carrier;
+  scenario.modes = shape.modes;
+  scenario.packet_bytes = std::ranges::max(shape.modes, {}, &Mode::packet_bytes).packet_bytes;
+  scenario.budget = shape.budget;
+}
+
+std::vector<Scenario> in_each_shape(const Scenario& scenario) {
+  const std::vector<PacketShape>& shapes = scenario.packet_choice->shapes;
+  std::vector<Scenario> all;
+  for (const PacketShape& shape : shapes) {
+    Scenario shaped = in_shape(scenario, shape);
+    if (!all.empty() && !shape.only_mode) {
+      shaped.carrier->shorter = all.back().carrier->shorter;
+      ShorterPackets& last =
+          shaped.carrier->shorter.emplace_back(ShorterPackets{all.back().carrier->span});
+      for (const Mode& mode : all.back().modes) last.packet_bytes.push_back(mode.packet_bytes);
+    }
+    if (is_within_layer_limit(shaped) || (all.empty() && &shape == &shapes.back()))
+      all.push_back(std::move(shaped));
+  }
+  return all;
+}
+
+Scenario in_shorter_packets(Scenario scenario) {
+  Carrier& carrier = *scenario.carrier;
+  const ShorterPackets packets = std::move(carrier.shorter.back());
+  carrier.shorter.pop_back();
+  carrier.stated_budget = scenario.stated_budget();
+  carrier.slots_per_s = scenario.stated(carrier.slots_per_s) / packets.span.subframes();
+  carrier.span = packets.span;
+  carrier.chosen = setting_for(packets.span);
+  scenario.budget = carrier.stated_budget / packets.span.subframes();
+  for (std::size_t mode = 0; mode < scenario.modes.size(); ++mode)
+    scenario.modes[mode].packet_bytes = packets.packet_bytes[mode];
+  scenario.packet_bytes = std::ranges::max(packets.packet_bytes);
+  scenario.video.cap.reset();
+  span_channels(scenario);
+  return scenario;
+}
+
+void span_channels(Scenario& scenario) {
+  if (!scenario.carrier) return;
+  for_each_channel(scenario, [&](LossModel& model) { model.span = scenario.carrier->span; });
+}
+
+}  // namespace layercast::inline scenario
