@@ -112,8 +112,40 @@ The first two rows are from `stand_in_survey --hosts 5000 --seats 1000`. The row
 part of the receiver's kernel time.
 
 **Deciding is cheap, and the links are not.** Beats over TLS add a third of a core, or 16 µs each. Reports already take 8 to 11% for [each thousand hosts](collectors.md), so **a collector would miss its
-half core**, and beating half as often neither mends that nor keeps the limit on outages. We had planned to use the reports' links for everything. Instead the regular beats should be datagrams to one
-socket, once there are over about 1,000 hosts. Even then the reports' own cost must fall. That was not studied here.
+half core**, and beating half as often neither mends that nor keeps the limit on outages.
+
+### Datagrams gained less than the prototype promised
+
+We then [built them](../patches/stand-ins-pulses.patch) into the links. Each beat is sealed with a key from its link's handshake, and goes to one socket that the collector reads in batches.
+The collector says on the link whether they arrive, and until they do each beat takes both ways.
+
+| `beat_bench --hosts 5000`, three rounds each, on a machine at a load of 100 | Over TCP | As datagrams |
+|---|---|---|
+| On two cores of its own | 38 to 40% | 30 to 31% |
+| On shared cores, both at once | 28 to 31% | 24 to 27% |
+
+We had expected about 16%: the idle links' 12, and the prototype's 4. A profile gave the kernel only a third of the collector's time. Its hottest functions were those that first touch a link's own memory,
+which suggests misses of the cache that the prototype's one array did not have. Also, a link that carries no beats needs its keep-alives again. We did not check whether some links fell back to TCP.
+
+**So beats stay on the links, and the goal of half a core at 5,000 hosts is missed.** A quarter less is not worth a second path, while the rest is so far off:
+
+| Share of a core, by straight lines | 1,000 hosts | 5,000 hosts |
+|---|---|---|
+| A collector without beats, from real runs of 30, 100 and 300 hosts at 491e7f72 | 24% | 117% |
+| The same, with beats | About 30% | About 150% |
+| The operator, from those runs. Beats do not reach it. | 37% | 180% |
+
+By reading, each host costs a collector about seven packets a second before any beat, on three links. It costs the operator about ten, for the time, its status and its supervisor. At 10 to 20 µs each, neither can
+reach half a core by cheaper packets. They need fewer: one link for each host in place of three, and an operator that gives the time only to the upper tiers. Both change what silence proves, so neither was tried here.
+
+## The four mishaps that miss the limit
+
+They still do. These are reasons, and not measurements:
+
+- **A stand-in is lost within 1.5 s.** It takes its unsent batch with it, as the home did. Only playing every guest twice would help, and that doubles the room.
+- **All collectors have just restarted.** Nobody can decide until one has its links back. It then waits 750 ms after the last new host, or it would take all who have yet to dial for lost.
+- **All collectors lag by 150 or 300 ms each way.** A vouch is then late or dropped, and the wait for lower numbers is shorter than an order's round trip. So all three deal at once, and copies use up the room.
+  That wait could grow with each collector's measured round trip. We left it, since it is one more rule for collectors on another continent than all their hosts.
 
 ## On the real links
 
