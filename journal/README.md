@@ -136,6 +136,11 @@ They follow a packet from its plan to the verdict.
 | [Counting guests](decisions/counting-guests.md) | What a verdict means once others have played a host's phones |
 | [Cohorts](decisions/cohorts.md) | Spreading the phones' work over the segment |
 | [Each segment](decisions/each-segment.md) | A certificate for each segment, and `shed_peaks` |
+| [The open profile](decisions/open-profile.md) | The promise under every delay profile, and which one the phones meet |
+| [Packets of full size](decisions/packets-of-full-size.md) | A packet's span of subframes, and how it is chosen |
+| [Today's carriers](decisions/todays-carriers.md) | 5G Broadcast, NR MBS and Wi-Fi as tables |
+| [A host's speed](decisions/speed-probe.md) | How a host knows how many phones it has time for |
+| [Spare room](decisions/spare-room.md) | How full machines run with stand-ins |
 | [Adding hosts](decisions/adding-hosts.md) | Why nodes accept any certified host |
 
 ## Measurements
