@@ -41,8 +41,8 @@ SendStation::SendStation(const StationOptions& options)
       console_(options.stats) {}
 
 void SendStation::check_mtu(const Scenario& planned) const {
-  // The plan has paid for the IP fragments of packets that span subframes.
-  if (planned.packet_slots() > 1) return;
+  // A standard carrier's plan pays for the fragments, and loses a packet with any of its slots.
+  if (planned.carrier && (planned.carrier->is_standard || planned.packet_slots() > 1)) return;
   const std::int64_t payload = largest_payload(planned);
   const auto room = static_cast<std::int64_t>(socket_.largest_datagram() -
                                               datagram_bytes(0, 1, planned.coding.signing));
