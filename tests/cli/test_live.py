@@ -170,6 +170,46 @@ def test_a_cap_and_one_mode_work_and_several_modes_are_refused(
     assert [line["sent"] for line in lines_of(tmp_path / "sent")] == [[1, 2]] * 6
 
 
+ON_NR = """
+carrier = { standard = "nr-mbs", mhz = 20, spacing_khz = 30, share = 0.25, mcs = [14] }
+[video]
+layer_kbps = [900]
+[[group]]
+name = "all"
+phones = 10
+target_layer = 1
+sinr_db = 20
+fading = false
+"""
+
+
+@pytest.mark.needs(cores=2, faults=True)
+def test_a_small_mtu_and_no_multicast_get_their_cures_and_a_carrier_may_fragment(
+    studio: Studio, tmp_path: Path
+) -> None:
+    low, high = (
+        encode(tmp_path / name, 0.4, "-s", "160x90", "-crf", 40) for name in ("1.ts", "2.ts")
+    )
+
+    def send_where_mtu_is(mtu: int, *words: object) -> subprocess.CompletedProcess[str]:
+        script = f'ip link set lo up mtu {mtu} && exec "$@"'
+        line = ["unshare", "-rn", "sh", "-c", script, "sh", studio.layercast.path, *words]
+        return subprocess.run(list(map(str, line)), capture_output=True, text=True, timeout=600)
+
+    words = studio.send_words(low, high)
+    refusal = send_where_mtu_is(600, *words)
+    assert refusal.returncode == 2 and "lower packet_bytes to" in refusal.stderr
+    cure = f"--set=packet_bytes={refusal.stderr.split()[-1]}"
+    assert send_where_mtu_is(600, *words, cure, "--set=budget=100").returncode == 0
+
+    group = ["udp://239.1.1.1:5004" if word == studio.to else word for word in words]
+    assert "--interface" in send_where_mtu_is(1500, *group).stderr
+
+    studio.scenario.write_text(ON_NR)
+    sent = send_where_mtu_is(1500, *studio.send_words(low))
+    assert sent.returncode == 0 and "does not take" not in sent.stderr, sent.stderr
+
+
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs the package strace")
 def test_no_packet_leaves_before_its_segment_is_synced(studio: Studio, tmp_path: Path) -> None:
     """Each sync is made to take longer than a segment, so no packet could wait for it by chance."""
