@@ -43,9 +43,14 @@ class PlacedRun {
     inquiry.limit = claim.allowed - known;
     inquiry.rarity = inquiry.limit > 0 ? inquiry.limit : claim.allowed;
     inquiry.tight |= claim.tight;
+    PhoneModel worst = promise.phones.front().phone;
+    // With no weight on the bitrate, only the few neediest covers come near their limits.
+    constexpr std::size_t kNeediestCovers = 16;
+    if (cases.size() == 1 && run_.policy().goal == Goal::kPromises)
+      worst.sizes = std::min(worst.sizes, kNeediestCovers);
     Finding found = claim.is_only_screened ? certify_as_given(cases, promise.phones, inquiry)
                     : promise.is_mean      ? certify_mean(cases, promise.phones, inquiry)
-                                      : certify_worst(cases, promise.phones.front().phone, inquiry);
+                                           : certify_worst(cases, worst, inquiry);
 
     // Headers in the other modes were not counted.
     for (std::size_t index = 0; index < cases.size() && found.certainty == Certainty::kExact;

@@ -1,6 +1,7 @@
 #include "core/planner/channels/trace/thinned_odds.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/planner/channels/chain/recursion.h"
 #include "core/planner/probability/chance.h"
@@ -86,17 +87,56 @@ ThinnedOdds::ThinnedOdds(const UsedSlots& slots, const PhoneChannel& channel,
       rows_(static_cast<std::int32_t>(layer.row_slots().size())),
       is_sparse_(layer.is_sparse()),
       rank_(&RankOdds::of(layer.allocation.as_random())),
-      shares_fades_(std::ranges::any_of(channel.chains, &std::optional<TwoStateChain>::has_value)) {
+      shares_fades_(std::ranges::any_of(channel.chains, &std::optional<TwoStateChain>::has_value)),
+      fades_(channel) {
   const bool is_thinned = channel.independent_loss > 0 || shares_fades_;
   if (needed_ == 0 || (!is_thinned && !layer.allocation.has_count_law())) return;
   by_packets_ = failures_by_packets(layer, channel.independent_loss);
   if (!shares_fades_ || layer.slots.empty()) return;
-  PhoneChannel fades = channel;
-  fades.trace = nullptr;
-  fades.independent_loss = 0;
-  std::vector<double> lost = exact_counts(fades, slots.only(layer.slots), true);
+  fades_.trace = nullptr;
+  fades_.independent_loss = 0;
+  const UsedSlots own = slots.only(layer.slots);
+  std::vector<double> lost = exact_counts(fades_, own, true);
   std::ranges::reverse(lost);
-  by_packets_ = under_fades(by_packets_, lost);
+  if_sparing_ = under_fades(by_packets_, lost);
+  unfaded_ = std::exchange(by_packets_, std::vector<double>(by_packets_.size(), -1));
+  for (std::size_t slot = 1; slot < own.size(); ++slot)
+    least_gap_ms_ = std::min(least_gap_ms_, own.ms[slot] - own.ms[slot - 1]);
+}
+
+double ThinnedOdds::failure_under_fades(std::uint32_t packets) const {
+  // Each takes a recursion, and fewer packets fail no less often.
+  constexpr std::uint32_t kMostRecursions = 128;
+  const std::uint32_t fewer = packets - packets % (1 + unfaded_.size() / kMostRecursions);
+  double least = if_sparing_[packets];
+  if (unfaded_.size() > 2 && least >= kLeastChance) {
+    if (by_packets_[fewer] < 0)
+      by_packets_[fewer] = std::min(if_sparing_[fewer], failure_if_close(fewer));
+    least = std::min(least, by_packets_[fewer]);
+  }
+  return by_packets_[packets] = least;
+}
+
+// A longer gap only makes a chain likelier to start afresh, which lowers the mean of any convex
+// function of its losses. So the failure is bounded by one that is level, and rises below a knee.
+double ThinnedOdds::failure_if_close(std::uint32_t packets) const {
+  if (unfaded_[packets] == 1) return 1;
+  UsedSlots close{.offsets = std::vector<std::uint64_t>(packets)};
+  while (close.ms.size() < packets) close.ms.push_back(least_gap_ms_ * close.ms.size());
+  const std::vector<double> heard = exact_counts(fades_, close, true);
+  double least = 1;
+  double fewer = 0;
+  double lacking = 0;  // Of the knee, on average.
+  for (std::uint32_t knee = 1; knee <= packets; ++knee) {
+    lacking += fewer += heard[knee - 1];
+    if (unfaded_[knee] == 1) continue;
+    double slope = 0;
+    for (std::uint32_t back = 1; back <= knee && slope * back < 1; ++back)
+      slope = std::max(slope, (unfaded_[knee - back] - unfaded_[knee]) / back);
+    if (slope * lacking > least) break;
+    least = std::min(least, unfaded_[knee] + slope * lacking);
+  }
+  return least;
 }
 
 // Dense rows do worst where the source packets are taken first. Sparse ones have no such order.
