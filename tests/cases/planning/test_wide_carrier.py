@@ -40,16 +40,19 @@ def test_a_plan_that_names_no_profile_holds_under_tdl_b100() -> None:
 
 
 @case("Z600")
-def test_a_further_layer_is_sent_where_it_just_fits_under_drift() -> None:
-    seats = {"sinr_db": [10, 30], "fading": {"doppler_hz": 2}, "drift_db": 3}
+def test_a_further_layer_is_sent_where_it_just_fits() -> None:
+    seats = {"sinr_db": [6.5, 35], "fading": {"doppler_hz": 2, "profile": "flat"}}
     file = scenario(
         carrier=LTE | {"mcs": [4, 14], "packet_slots": 1},
         overhead_bytes=124,
-        video={"layer_kbps": [300, 1000]},
+        video={"layer_kbps": [100, 300]},
         coding={"mode": ["mcs-4", "mcs-14"]},
         group=[group("stands", 2000, **seats)],
     )
-    plan = layercast("plan", file)
-    spare, top = plan["budget"] - plan["min_budget"], plan["layers"][1]
-    need(spare >= top["source_packets"], "the second layer does not fit")
-    conclude(top["packets"] > 0, f"{spare} slots are spare, and layer 2 gets {top['packets']}")
+    first = layercast("plan", file)
+    base, top = first["min_budget"] + 1, first["layers"][1]["source_packets"]
+    budget = f"budget={base + top}"
+    own = layercast("plan", file, budget, f"coding.packets=[{base},{top}]")
+    need(own["feasible"], "the second layer does not fit")
+    sent = layercast("plan", file, budget)["layers"][1]["packets"]
+    conclude(sent > 0, f"{top} slots are spare, and layer 2 gets {sent}")

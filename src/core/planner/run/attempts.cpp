@@ -209,14 +209,6 @@ bool keeps(CertifiedRun& tried, const Claims& some, Effort effort, std::vector<F
   return std::ranges::equal(findings, some, std::less_equal(), &Finding::bound, &Claim::allowed);
 }
 
-// A certificate holds a promise to what it allows, and a low risk may aim below that.
-bool reaches_aims(const CertifiedRun& kept) {
-  const Policy& policy = kept.policy();
-  return std::ranges::equal(
-      policy.tables->binding_promises(), policy.terms, std::less_equal(),
-      [&](std::uint32_t promise) { return kept.findings[promise].estimate; }, &Terms::aim);
-}
-
 // The later one was to turn slack into bitrate, but a miss on the way may have cost it more.
 const CertifiedRun& better_of(const CertifiedRun& first, const CertifiedRun& later) {
   return reaches_aims(first) && first.run->missed() < later.run->missed() ? first : later;
@@ -260,6 +252,13 @@ std::optional<CertifiedRun> certified(Policy policy, Effort effort, bool as_it_i
     if (policy.terms.size() == binding) --attempts;
   }
   return kept;
+}
+
+bool reaches_aims(const CertifiedRun& kept) {
+  const Policy& policy = kept.policy();
+  return std::ranges::equal(
+      policy.tables->binding_promises(), policy.terms, std::less_equal(),
+      [&](std::uint32_t promise) { return kept.findings[promise].estimate; }, &Terms::aim);
 }
 
 std::optional<CertifiedRun> certified_once(Policy policy) {

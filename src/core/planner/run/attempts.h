@@ -27,6 +27,9 @@ struct CertifiedRun {
 // at the prices given. It is a pure function of its arguments.
 std::optional<CertifiedRun> certified(Policy policy, Effort effort, bool as_it_is = false);
 
+// A certificate holds a promise to what it allows, and a low risk may aim below that.
+bool reaches_aims(const CertifiedRun& kept);
+
 // One attempt, at the prices given.
 std::optional<CertifiedRun> certified_once(Policy policy);
 

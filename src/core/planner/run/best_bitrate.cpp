@@ -100,6 +100,26 @@ std::optional<CertifiedRun> certified_at_either(const Policy& shortest, Policy w
   return !found || (wider && carries_more(wider->policy(), found->policy())) ? wider : found;
 }
 
+// The luck of a sample, in the tables or in a certificate, may cost a whole layer that only just
+// fits. So the first plan within the margin that carries much more gets a closer look.
+CertifiedRun with_layer_that_just_fits(const CertifiedRun& found, const Policy& widest) {
+  constexpr double kMuchMore = 1.05;
+  const double margin = widest.problem().sample_margin();
+  if (margin == 0 || !widest.has_one_plan()) return found;
+  const auto is_richer = [&](double missed) {
+    return 1 - missed > kMuchMore * (1 - found.run->missed());
+  };
+  for (const double share : {0.0, 0.25, 0.5, 1.0}) {
+    Policy bolder = widest;
+    for (Terms& terms : bolder.terms) terms.correction /= 1 + share * margin;
+    if (const Forecast its = settle_prices(bolder); its.ratio > 1 || !is_richer(its.missed))
+      continue;
+    const std::optional<CertifiedRun> kept = certified(bolder, Effort::kThorough, true);
+    return kept && reaches_aims(*kept) && is_richer(kept->run->missed()) ? *kept : found;
+  }
+  return found;
+}
+
 // The aims are as low as the tables allow, so a certificate may just miss them. They then go ever
 // further back towards those of `start`, which leave the risk as it comes.
 std::optional<CertifiedRun> certified_at_easier_aims(const Policy& aiming, const Policy& start) {
@@ -201,6 +221,7 @@ std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest,
 
   // Each gives up more, down to what the smallest budget was certified with.
   std::optional<CertifiedRun> found = certified_at_either(shortest, widest);
+  if (found) found = with_layer_that_just_fits(*found, widest);
   const bool aims_higher =
       guarded.guard < lean.guard ||
       !std::ranges::equal(widest.terms, lean.terms, {}, &Terms::aim, &Terms::aim);
