@@ -2,13 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "core/base/parallel.h"
 #include "core/planner/run/best_bitrate.h"
 #include "core/planner/run/code_choice.h"
 #include "core/planner/run/planner_memory.h"
-#include "core/scenario/layer_limit.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -68,13 +66,11 @@ std::optional<CheaperDecoding> cheaper_decoding(const Planner& planner,
 
 std::optional<SingleMode> best_single_mode(const Planner& planner) {
   Planner::Memory& memory = planner.memory().on_leanest_bearers();
-  // Under planned events, the best for the whole run may be the best in none of its parts.
-  std::vector<std::uint8_t> modes(memory.given().modes.size());
-  std::iota(modes.begin(), modes.end(), 0);
-  std::erase_if(modes,
-                [&](std::uint8_t mode) { return !is_mode_open_to_all(memory.given(), mode); });
-  if (planner.event_plans().empty())
-    modes = plausible_modes(memory.problem(), memory.budgets().own().policy.tables->order());
+  std::vector<const Problem*> parts;
+  for (Planner::Memory* part : planner.memories())
+    parts.push_back(&part->on_leanest_bearers().problem());
+  const std::vector<std::uint8_t> modes =
+      plausible_modes(parts, memory.budgets().own().policy.tables->order());
   std::vector<std::optional<std::uint32_t>> budgets(modes.size());
   in_parallel(modes.size(), threads_for(memory.given().budget), [&](std::size_t index) {
     const bool is_searched =

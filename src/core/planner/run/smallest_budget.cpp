@@ -338,15 +338,20 @@ std::uint32_t widest_spread_ms(const Problem& problem, const FixedSpread& fixed)
   return problem.has_fades() ? usual_spread_ms(problem) : 0;
 }
 
-std::vector<std::uint8_t> plausible_modes(const Problem& problem, const SlotOrder& order,
-                                          std::uint32_t rival) {
-  std::vector<double> guesses;
-  while (guesses.size() < problem.scenario().modes.size())
-    guesses.push_back(fewest_conceivable(problem, guesses.size()));
+std::vector<std::uint8_t> plausible_modes(std::span<const Problem* const> parts,
+                                          const SlotOrder& order, std::uint32_t rival) {
+  std::vector<double> guesses(parts.front()->scenario().modes.size());
   if (guesses.empty()) return {};
+  for (const Problem* part : parts) {
+    for (std::size_t mode = 0; mode < guesses.size(); ++mode)
+      guesses[mode] = std::max(guesses[mode], fewest_conceivable(*part, mode));
+  }
   // The tables of a mode that is hardly heard take longest, and need not be made.
   const auto by_tables = [&](std::size_t mode) {
-    return first_policy(problem.under({.mode = mode}), order).budget;
+    std::uint32_t most = 0;
+    for (const Problem* part : parts)
+      most = std::max(most, first_policy(part->under({.mode = mode}), order).budget);
+    return most;
   };
   if (rival == ~0U) rival = by_tables(std::ranges::min_element(guesses) - guesses.begin());
   in_parallel(guesses.size(), threads_for(order.budget), [&](std::size_t mode) {
@@ -367,8 +372,8 @@ std::vector<Restriction> restrictions_of(const Problem& problem, const SlotOrder
   if (scenario.modes.size() > 1 && scenario.coding.modes.empty()) {
     for (const Restriction& each : std::vector(found)) {
       const Problem& with_choice = problem.under(each);
-      for (const std::uint8_t mode :
-           plausible_modes(with_choice, order, first_policy(with_choice, order).budget))
+      for (const std::uint8_t mode : plausible_modes(std::array{&with_choice}, order,
+                                                     first_policy(with_choice, order).budget))
         found.push_back({each.worst_phone, mode});
     }
   }

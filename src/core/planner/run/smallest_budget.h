@@ -78,9 +78,10 @@ Policy first_policy(const Problem& problem, SlotOrder order);
 // The longest that may help, or the fixed one.
 std::uint32_t widest_spread_ms(const Problem& problem, const FixedSpread& fixed);
 
-// The modes that, used alone, may need fewer slots than any other alone, and than `rival`.
-std::vector<std::uint8_t> plausible_modes(const Problem& problem, const SlotOrder& order,
-                                          std::uint32_t rival = ~0U);
+// The modes that, used alone, may need fewer slots than any other alone, and than `rival`. A run
+// needs the most of any of its parts.
+std::vector<std::uint8_t> plausible_modes(std::span<const Problem* const> parts,
+                                          const SlotOrder& order, std::uint32_t rival = ~0U);
 
 // Those that change the problem, and are worth a search.
 std::vector<Restriction> restrictions_of(const Problem& problem, const SlotOrder& order);
