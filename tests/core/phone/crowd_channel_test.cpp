@@ -3,6 +3,10 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
+
+#include "core/base/files.h"
+#include "core/scenario/run_settings.h"
 
 namespace layercast {
 namespace {
@@ -176,6 +180,25 @@ TEST(CrowdChannel, AnEventTakesTheSlotAtItsStartAndNotTheOneAtItsEnd) {
   }
   scenario.unrounded_events = true;
   EXPECT_EQ(slots_struck(16, 8), 4 * kSlots + 1);
+}
+
+// Never change these digests: `explain` would no longer replay the runs that users have stored.
+TEST(CrowdChannel, PhonesOfAStoredRunMeetTheFadingThatTheyDid) {
+  const Scenario scenario =
+      parse_run_settings(read_file(LAYERCAST_EXAMPLES "/../tests/compat/fading-settings.json"))
+          .scenario;
+  constexpr std::uint64_t kEven = 0x5555'5555'5555'5555;
+  const std::array slots_by_mode{Slots(2, kEven), Slots(2, ~kEven)};
+  std::vector<std::uint64_t> digests(scenario.groups.size());
+  for (std::uint32_t phone = 0; phone < scenario.phones(); ++phone) {
+    std::uint64_t& digest = digests[scenario.group_of(phone)];
+    for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
+      for (const std::uint64_t word : draw(scenario, phone, segment, slots_by_mode).heard)
+        digest = Random(Stream::kLosses, {digest, word}).next();
+    }
+  }
+  EXPECT_EQ(digests, (std::vector<std::uint64_t>{11558669703299943296U, 13954382218167820327U,
+                                                 11415381267684751950U}));
 }
 
 }  // namespace
