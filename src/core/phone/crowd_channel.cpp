@@ -15,11 +15,15 @@ using Milliseconds = std::chrono::duration<double, std::milli>;
 
 }  // namespace
 
-CrowdChannel::CrowdChannel(const Scenario& scenario)
-    : scenario_(scenario), sampler_(scenario.timeline()), groups_(scenario.groups.size()) {
+void prepare_channels(const Scenario& scenario) {
   for (const Group& group : scenario.groups) {
     if (group.loss.radio) group.loss.radio->propagation->prepare();
   }
+}
+
+CrowdChannel::CrowdChannel(const Scenario& scenario)
+    : scenario_(scenario), sampler_(scenario.timeline()), groups_(scenario.groups.size()) {
+  prepare_channels(scenario);
 }
 
 void CrowdChannel::tune(std::uint32_t segment, std::span<const Slots> slots_by_mode) {

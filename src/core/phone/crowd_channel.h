@@ -16,6 +16,10 @@
 
 namespace layercast::inline phone {
 
+// Makes the tables that fading needs, unless they are there. Processes that fork afterwards share
+// them.
+void prepare_channels(const Scenario& scenario);
+
 // For one thread.
 class CrowdChannel {
  public:

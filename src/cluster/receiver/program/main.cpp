@@ -21,6 +21,7 @@
 #include "cluster/receiver/shared_memory.h"
 #include "core/base/error.h"
 #include "core/field/kernel.h"
+#include "core/phone/crowd_channel.h"
 #include "os/process.h"
 
 namespace layercast::inline receiver {
@@ -133,6 +134,7 @@ void start(std::span<char*> words) {
   RingReader ring(ring_memory.bytes());
   const RunSettings settings = parse_run_settings(ring.settings());
   chosen_kernel();
+  prepare_channels(settings.scenario);
   LeanHeap::trim();
   std::optional<Forked> forked = fork_receivers(invocation.roster);
   if (!forked) return;
