@@ -1,7 +1,6 @@
 """The bugs that are open. Their tests are expected to fail."""
 
 OPEN = {
-    "Z600",
     "V478",
     "V455",
     "V357",
@@ -25,7 +24,6 @@ OPEN = {
     "P9",
     "S227",
     "V233",
-    "V235",
     "V12",
     "V120",
     "V365",
