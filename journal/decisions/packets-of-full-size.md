@@ -50,7 +50,8 @@ Where the span does not divide LTE's window, every packet is taken to wait throu
 | The tables' first guess | Built first. It took 9 slots for 7 on a video of one packet. |
 | **The tables' estimate, as a small sample corrects it** | Chosen. Loading then takes 0.3 s of CPU with a named profile, 1.1 s for the stadium, and 3.3 s in 3 MHz. |
 
-The shortest span within 2% of the least is taken. Offers and ladders choose anew for each change that they try, as the user's next command will.
+The shortest span within 2% of the least is taken. The estimate is always for the default `plan_for`, so that the budget
+without a margin holds when the user drops the margin. Offers and ladders choose anew for each change that they try, as the user's next command will.
 
 These are smallest budgets in subframes, with the lean header. The choice is in bold.
 
@@ -68,6 +69,9 @@ The stadium needed 243 before. The header alone saves 8.6%, the span a further 1
 
 Long packets bear unforeseen independent loss badly: an event that loses 30% of the subframes loses two packets of three in the stadium. The generator
 of case T700 showed the advice then finding no budget at all. So a run stores its shorter shapes too, and the advice tries them.
+
+The rows of `--compare`, the best single mode and the table of named profiles keep the plan's span. A user who sets one of them may get another
+span, and a budget that differs by a few percent.
 
 A block leaves room for the whole trailer, as a layer of one packet needs it. Sizing by the smallest layer would gain 1.4%, and 6% with
 `coding.sign = "layer"`, which now gains nothing on a carrier. But the library would have to pad every smaller layer that a live encoder hands it.

@@ -15,6 +15,7 @@ namespace {
 double expected_share(Scenario part) {
   part = as_assumed(std::move(part));
   part.coding.bearers = Bearers::kFree;
+  part.plan_for = default_plan_for(part.promise);
   const Problem problem(part);
   const BudgetRequest request{.fixed = {part.spread_ms},
                               .sheds_peaks = part.shed_peaks || part.video.capped,

@@ -7,7 +7,8 @@
 
 namespace layercast::inline planner {
 
-// In the shape for which the tables expect the least air time, whatever the budget.
+// In the shape for which the tables expect the least air time, whatever `budget` and `plan_for`
+// are. So the smallest budgets, with a margin and without, hold when the user sets them.
 Scenario with_best_packets(const Scenario& scenario);
 
 // As every command loads a scenario.

@@ -64,10 +64,12 @@ TEST_F(BestPackets, AllowForPlannedEventsAndForWhatThePlannerIsTold) {
   EXPECT_GT(load_with_best_packets(frozen).scenario.packet_slots(), 1);
 }
 
-TEST_F(BestPackets, DoNotDependOnTheBudget) {
-  const std::string text = kLte + "loss = 0.1\nburst_ms = 40";
-  for (const char* budget : {"budget=50", "budget=401"})
-    EXPECT_EQ(best(text, {budget}).packet_slots(), best(text).packet_slots());
+TEST_F(BestPackets, DependNeitherOnTheBudgetNorOnTheMargin) {
+  for (const char* burst_ms : {"5", "10", "20", "40", "80"}) {
+    const std::string text = kLte + "loss = 0.1\nburst_ms = " + burst_ms;
+    for (const char* setting : {"budget=50", "budget=401", "plan_for=0.99", "plan_for=0.99999"})
+      EXPECT_EQ(best(text, {setting}).packet_slots(), best(text).packet_slots()) << burst_ms;
+  }
 }
 
 TEST_F(BestPackets, OnWifiHaveTheFastestRateThatThePromisedSeatsHear) {
