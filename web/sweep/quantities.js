@@ -6,7 +6,7 @@ const SHARE = "share";
 /** @type {Quantity[]} */
 const KNOWN_QUANTITIES = [
   { title: "Smallest budget", unit: "slots", predicted: "min_budget", limit: "budget",
-    featured: true, about: "The packet slots for each segment that keep every promise." },
+    featured: true, about: "The slots for each segment that keep every promise." },
   { title: "Bandwidth", unit: "MHz", predicted: "mhz",
     about: "What the smallest budget takes of the spectrum." },
   { title: "Share of the carrier", unit: "of the carrier", predicted: "carrier_share",
@@ -29,6 +29,12 @@ const KNOWN_QUANTITIES = [
   { title: "Cap", unit: "slots", predicted: "cap_slots", limit: "budget" },
   { title: "Air rate", unit: "kbit/s", predicted: "air_kbps",
     about: "What the point's budget takes from the cell." },
+  { title: "Wire rate at the smallest budget", unit: "kbit/s", predicted: "wire_kbps",
+    about: "Its packets with every header, the signatures, UDP and IP." },
+  { title: "Span of a packet", unit: "slots", predicted: "packet_slots",
+    about: "On a standard carrier a packet may take several slots, and is lost with any." },
+  { title: "Viewer's delay", unit: "ms", predicted: "delay_ms",
+    about: "From a picture's leaving the encoder to its segment's deadline, at most." },
   { title: "Spread", unit: "ms", predicted: "spread_ms",
     about: "How long a segment's packets run on among those of the next." },
   { title: "Risk", unit: "chance", predicted: "risk",
