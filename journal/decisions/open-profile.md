@@ -13,6 +13,8 @@ plan for it failed 41% of its blocks under TDL-B100 (Y17). So the default had to
 | One channel that is worse than all four | Not built. It would have flat fading's memory and the notches' mean loss, which no phone meets together. |
 | **A promise for each profile** | Chosen. The search already handles a group with several phones that may be the worst, as on a trace with spots. |
 
+At 10 Hz the stadium needs 183 slots of MCS 4, where no single profile needs over 155. Flat fading alone would take MCS 9.
+
 That took a loop in `promises_of`. The certificate, the covers, the events and `protect = "group"` needed no change.
 
 A headroom also holds under all four, because the profile that needs most changes as the SINR falls. Its search follows one profile, tries the
@@ -32,14 +34,16 @@ rarest blocks hear. It leaves out the group's other losses, which strike all pro
 ## What naming them would save
 
 Eight certified searches would take several times as long as the plan. So `plan` shows the tables' estimates, as a small sample corrects them.
-They are scaled so that the scenario as it is comes to its certified budget.
+They are scaled so that the scenario as it is comes to its certified budget. On the stadium they gave 134 slots where a search finds 135.
+They keep the packets' span, which a named profile may change.
 
 ## A receiver's start
 
-Each receiver is a process, and a host starts 40 at once. Each made the tape, and 0.3 s of levels for a profile's four modes.
+A host's receivers fork from one process, which made the tape, and 0.3 s of levels for a profile's four modes. A restart waited for that.
 
 - A run now stores the quantiles behind the levels, about 1 kB for each group. So it also replays the same if the model of the band changes.
 - The tape is made in four passes of single precision, which each fit a core's cache.
 - The other profiles' levels, and all tables of mean losses, are made only when the planner asks.
 
-We did not compile the tape into the program. Processes would share its 2 MB, but a cross build would have to run a generator.
+That leaves 20 ms. At first we also left the tape to the first phone that needed it. That was after the fork, so each receiver would have made and
+held 2 MB of its own.

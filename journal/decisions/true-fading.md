@@ -70,6 +70,26 @@ These are single runs of `plan examples/lte-stadium.toml` on a busy machine, whe
 
 All keep their upper layers. A `plan_for` above 0.99999 is refused under fading, since its certificate would need more than 16 million paths.
 
+### Searches that repeated each other
+
+With fixed bearers, one promised layer was searched four times in the same mode: with free modes, on the leanest bearers, on the budget's, and
+as the best single mode. A sample's luck hangs on its slots, so the four ended a slot or two apart. A sampled search now starts from the promised
+layers alone, and so ends alike whatever the other modes are. The search with free modes stops at the tables' estimate, and the best single
+mode takes the plan's own budget. Budgets are tried no closer together than a fiftieth of the sample's margin.
+
+These are single runs on a machine with more work than cores, in packets of one subframe. The steps of the first row were not timed apart.
+
+| CPU seconds | Flat only, before | All four profiles, those steps | And an eighth of the paths for tables far beyond their budget |
+|---|---|---|---|
+| The stadium | 7.0 | 9.8 | 8.5 |
+| At `plan_for = 0.9999` | 40 | | 20 |
+| At 10 Hz | | 25 | 21 |
+| TDL-B100, two antennas | 5.0 | 4.7 | 4.2 |
+| The same at 0.9999 | 24 | | 18 |
+
+We had expected the last step to gain a quarter. Under planned events, `plan` searched every single mode, also those that are hardly heard.
+Leaving those to the tables took one such plan from 115 to 22 s.
+
 ## Against a reference
 
 `Audit/TrueFading` plans a layer of 38 packets on a generated link, from 0.3 to 200 Hz, with 1 to 4 antennas, their correlation, every profile,
@@ -85,23 +105,12 @@ k of 0, 3 or 10, and code rates from 0.3 to 0.85. A reference that shares no cod
 ## Tests that were wrong
 
 Cases V110, V111 and S430 took 6,000 blocks for the truth, and so 1.10% for 0.88%. The chain's allowance had hidden that. They now take 200,000
-exact paths, with the same limits. V110 needs a link that truly breaks the promise, so its margin fell from 3 to 2.7 dB. Case T814 left the BLER
+exact paths, with the same limits. V110 needs a link that truly breaks the promise, so its margin fell from 3 to 2.85 dB, where 1.16% fail. Case T814 left the BLER
 curve out of a seat that hears one packet in 40,000, which moves its figure by 12%.
 
 ## What is left
 
-1. **Speed.** The aims were 5 s, and 20 s at 0.9999. At 0.9999 certificates take 82% of the time. With fixed bearers one promised layer is
-   searched four times in the same mode: with free modes, on the leanest bearers, on the budget's, and as the best single mode. They differ only
-   because the first tables' budget counts layers that nobody is promised. Leave those out, and one search can serve all four. That would also
-   keep sampling from making the best single mode seem a slot or two better than the plan.
-2. **A standard carrier with no profile is still planned as flat,** so Y17 needs the user to name one. `promises_of` can give each profile a
-   promise of its own, whose phone owns its model. The smallest budget then does not depend on which profile the phones meet, and the prices say
-   which needs most. Make the other profiles' levels only when the planner asks, since a receiver needs just one.
-3. **A receiver's start.** Each process makes the tape, and a profile's levels for each mode, when it reads the scenario. Those levels took 0.3 s
-   for four modes. Store them with the run, count the tape's 2 MB in sizing, and check that a restarted receiver still resumes in two segments.
-4. **Checks.** The unit tests of the channel and the planner, the guide, stored runs and the cases with fading pass. These have not run: the
-   `Motley` audits, the sanitizers, the comparison with aarch64, clang-tidy, any test in real time, and the fuzzers. Case T700 with `FADING=1` found
-   nothing in three seeds, of which one took five minutes. A phone's cost has not been timed apart from planning. No stored run with
-   true fading is among the fixtures yet, and V231, V232 and V234 are still on the lists of open bugs.
-5. Case Z600 passes, but only because the base now leaves 115 slots for 66. Its cause is still there.
-6. The four cautious links above, V233 and V235, and the carriers' tables.
+- Three quarters of a plan's time still draw paths, and the loop that does it is within about twice the cost of its products. Fewer paths would take
+  one of the estimators above. Each rival choice of bearers is a whole plan, which is most of the time at 10 Hz.
+- The cautious links above. A faster clock for the branches would fit one mode's memory. But all modes meet one process, so that a phone's
+  layers fail together, and the sturdiest mode's memory is the safe one. So it would help only a carrier with nothing but high code rates.
