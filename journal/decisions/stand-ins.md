@@ -173,8 +173,8 @@ Each row is one run of 24 to 32 segments, on cores of its own beside other work,
 
 **The first two rows are kinder than a lost machine.** A killed process closes its links, and so does a scenario's cut, which collectors notice at once. And the faults struck 0.3 s into a frame,
 when the last batch had just left and the open segment had 0.7 s to go. The pause is the row that must wait for silence. The checker's schedules have hosts that vanish.
-The first row was `kept` only for that luck. A host that a scenario holds down beyond `--wait` is never proved gone, so any segment that nobody played stays unreported.
-The trial now strikes 0.1 s into a frame, and lets the dead return after the last deadline. The dead hosts' cores go to the others here, but no host offers more than its first share.
+The first row was `kept` only for that luck. A host that a scenario holds down beyond `--wait` is never proved gone, and at that time a segment that nobody played stayed unreported.
+The trial now strikes 0.1 s into a frame, and lets the dead return after the last deadline. **It has not been run in that form.** The dead hosts' cores go to the others here, but no host offers more than its first share.
 
 **The rolling restart first left 17 of 2,900 phones out for three segments.** A host that restarts is too late for two blocks, and had not reported the one before. It claimed its phones again as soon as the last of those
 blocks opened. If their stand-in was restarted just then, nobody took its place, since the home seemed to carry them. Now a host claims nothing until that block's turn is over.
