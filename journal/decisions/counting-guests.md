@@ -26,8 +26,10 @@ so a host whose batch has only those keeps it. If the home's own batch is damage
 **A host with no phones owes nothing.** Its silence leaves its guests' homes as they would be without it, and its slow start keeps no phone waiting. The operator gives its last batch
 3 s. To make it owe its segments like any host was the other option. A newcomer that died would then hold up the verdict, and keep the run from ever being collected.
 
-**A silence that stand-ins filled needs no proof to end.** Once the host is off a tower's last roll, or is back on an empty disk, what nobody played is a miss in doubt.
+**A silence that stand-ins filled needs no proof to end.** If they have a host's phones when the run ends, or when it is back on an empty disk, what nobody played is a miss in doubt.
 That cannot flatter a share. It needs the guests as evidence, since the back end may otherwise be what was cut off.
+We first asked that the host be off a tower's last roll too. But a host that a scenario kills for good keeps its supervisor on the roll, so one lost segment left any run `incomplete`.
+The operator still waits for such a host, and its own account takes the place of the doubt.
 
 **The rule of resumption stays.** A host that takes three segments to resume breaks the run even if others covered for it. The promise is about the process, and the next time there may be no room.
 

@@ -133,10 +133,12 @@ class Inquest {
     const bool has_vanished = !silence.lost_from;
     if (has_vanished) silence.lost_from = first_proof(host, segments);
     const bool is_unheard = segments.end == scenario_.segments && is_off_the_last_roll(host);
+    const bool is_replaced = is_replaced_at(segments.end, own);
+    silence.is_taken_over =
+        (segments.end == scenario_.segments || is_replaced) && was_stood_in_for(host, segments.end);
     if (!silence.lost_from) {
       silence.is_final = (is_unheard && left_no_time_for_proof(segments)) ||
-                         ((is_unheard || is_replaced_at(segments.end, own)) &&
-                          was_stood_in_for(host, segments.end));
+                         ((is_unheard || is_replaced) && silence.is_taken_over);
       return silence;
     }
     for (const Incarnation& record : own) {
@@ -361,7 +363,8 @@ std::optional<WhileDown> outcome_in(const Silence& silence, std::uint32_t host,
   const bool is_explained = silence.explained.contains(segment);
   if (!silence.lost_from || segment < *silence.lost_from ||
       (!is_explained && is_seen(host, silence.death, seen))) {
-    return silence.is_final ? std::optional(in_doubt(Doubt::kLostHost)) : std::nullopt;
+    if (!silence.is_final && !silence.is_taken_over) return std::nullopt;
+    return in_doubt(Doubt::kLostHost);
   }
   if (silence.death == Death::kFailed) return WhileDown{{0, Cause::kFailed}};
   if (silence.death == Death::kInDoubt) return in_doubt(Doubt::kMemory);

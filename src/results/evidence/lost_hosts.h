@@ -18,8 +18,8 @@
 //    blocks that a long spread had left unfinished.
 // 3. The other segments are misses in doubt, once it is known that no report will come: a successor
 //    has begun, or the host was still gone at the end. In a run's last seconds there is no time for
-//    a proof, and a tower's last roll is enough for that. Nor is one needed if stand-ins had taken
-//    its phones by then, or by the start of a successor on an empty disk.
+//    a proof, and a tower's last roll is enough for that. If stand-ins have its phones at the
+//    run's end, or when it starts on an empty disk, it takes no such knowledge.
 // 4. After a death by its own fault, the host is `failed` wherever nobody fed it. One that vanished
 //    while it was short of memory is in doubt, and so is one whose supervisor's word the
 //    collectors may have lost.
@@ -64,6 +64,8 @@ struct Silence {
   bool has_forgotten_end = false;
   // No report of them is to be expected.
   bool is_final = false;
+  // Stand-ins had its phones when the run ended, or when it came back on an empty disk.
+  bool is_taken_over = false;
   // It begins just where a process that said goodbye ended, and no parent knows of a later batch.
   bool follows_a_goodbye = false;
 };

@@ -289,9 +289,6 @@ class Allowances:
                 since = max(since, kill.start - BYPASS_S)
             first = min(first, self._first_unsealed(kill, since))
             self._grant(kill, range(first, beyond), Excuse.UNREPORTED)
-            # Once others have played its phones, nobody waits for a disk that is empty.
-            if lost_disk and self._timeline.settings.stand_ins:
-                self._grant(kill, range(first, beyond), UNPROVEN)
 
     def _grant_loss(self, loss: Loss) -> None:
         """Without notice, a host is gone only from blocks that left wholly after it did."""
@@ -563,5 +560,8 @@ class Allowances:
         self._grant(fault, after, Excuse.CONVALESCENT)
 
     def _grant(self, fault: Fault, segments: range, excuse: Excuse) -> None:
+        # Once others have played its phones, what a host has not reported is a miss in doubt.
+        if excuse & Excuse.UNREPORTED and self._timeline.settings.stand_ins:
+            excuse |= UNPROVEN
         for segment in segments:
             self._grants[segment].append(Grant(index_of(fault.node), fault.receiver, excuse))

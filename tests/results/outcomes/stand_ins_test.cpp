@@ -5,6 +5,7 @@
 #include <array>
 
 #include "core/base/random.h"
+#include "results/evidence/lost_hosts.h"
 #include "results/export/export.h"
 #include "support/verdict_test.h"
 
@@ -140,6 +141,22 @@ TEST_F(StandInsTest, WhatNobodyPlayedBeforeAHomeCameBackOnAnEmptyDiskIsInDoubt) 
     EXPECT_EQ(told["unreported"], was_stood_in_for ? 0 : 8);
     EXPECT_EQ(told["causes"].value("in_doubt", 0), was_stood_in_for ? 4 : 0);
     EXPECT_EQ(told["absent_share"], 0);
+  }
+}
+
+// No roll misses it, as when its supervisor lives on.
+TEST_F(StandInsTest, SoIsWhatNobodyPlayedOfAHomeThatIsSilentToTheEndAndIsStillAwaited) {
+  for (const bool was_stood_in_for : {false, true}) {
+    SetUp();
+    if (was_stood_in_for) batch(0, 3).guests = {guests_of(1, {0, 4})};
+    std::erase_if(batches, [](const Batch& one) { return one.host == 1 && one.segment >= 2; });
+    run->store({seal(Incarnation{.run = kRun, .host = 1, .id = 1})});
+    const Json told = json();
+    EXPECT_EQ(told["unreported"], was_stood_in_for ? 0 : 8);
+    EXPECT_EQ(told["causes"].value("in_doubt", 0), was_stood_in_for ? 4 : 0);
+    EXPECT_EQ(told["absent_share"], 0);
+    const ReportStore store(run->directory().outcomes_file(), ReportStore::Access::kReadOnly);
+    EXPECT_EQ(hosts_awaited(store, run->directory().settings()), std::set{1U});
   }
 }
 
