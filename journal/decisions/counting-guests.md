@@ -31,6 +31,11 @@ That cannot flatter a share. It needs the guests as evidence, since the back end
 We first asked that the host be off a tower's last roll too. But a host that a scenario kills for good keeps its supervisor on the roll, so one lost segment left any run `incomplete`.
 The operator still waits for such a host, and its own account takes the place of the doubt.
 
+**A verdict does not wait for a silent home whose phones others decoded.** A review pointed out that its late tries may yet come, and turn `kept` into `broken`. To stay `incomplete` until it is
+proved gone would be safe from that, but a host that hangs for good is never proved gone. Every decode that counts was real and on time, and the same already holds of a host that is `gone`. So the manual says it.
+
+**A late try stands even if nobody confirms its lower layer.** The same review found that such a try became a mere doubt, which a guest then replaced. It now stays in doubt and keeps its place.
+
 **The rule of resumption stays.** A host that takes three segments to resume breaks the run even if others covered for it. The promise is about the process, and the next time there may be no room.
 
 **A late guest is a miss, also in place of an absence.** To drop it would make absence depend on how the decode went. So stand-ins begin no cohort that the deadline cannot fit.

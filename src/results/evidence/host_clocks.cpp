@@ -158,6 +158,7 @@ void HostClocks::demand_confirmation(Batch& batch, bool is_cut_off,
     if (outcome.layer == 0 && !miss_or_absent) continue;
     const bool present = outcome.absent == Absence::kPresent;
     if (present && outcome.layer >= targets[seat]) batch.unconfirmed_hits.add(Range::only(seat));
+    if (present && outcome.cause == Cause::kMissed) batch.unconfirmed_late.add(Range::only(seat));
     outcome = {0, present ? Cause::kInDoubt : Cause::kMissed, outcome.absent};
     if (present) batch.doubt = Doubt::kClock;
   }

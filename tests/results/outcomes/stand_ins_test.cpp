@@ -81,6 +81,13 @@ TEST_F(StandInsTest, ItMendsWhatItsHomeNeverBeganButNotWhatWasLateThere) {
   EXPECT_EQ(json()["stood_in"], 3);
 }
 
+TEST_F(StandInsTest, ALateTryAtHomeStandsEvenIfNoReadingConfirmsItsLowerLayer) {
+  std::ranges::fill(home().outcomes, Outcome{1, Cause::kMissed});
+  home().unconfirmed.emplace(Batch::Unconfirmed());
+  stand_in().guests = {guests_of(1, {0, 4})};
+  EXPECT_EQ(json()["stood_in"], 0);
+}
+
 TEST_F(StandInsTest, ItNeedsItsHostsClockBlockAndPresence) {
   for (const auto& spoil : std::array<void (*)(Batch&), 3>{
            [](Batch& one) { one.unconfirmed.emplace(Batch::Unconfirmed()); },
