@@ -31,8 +31,9 @@ That cannot flatter a share. It needs the guests as evidence, since the back end
 We first asked that the host be off a tower's last roll too. But a host that a scenario kills for good keeps its supervisor on the roll, so one lost segment left any run `incomplete`.
 The operator still waits for such a host, and its own account takes the place of the doubt.
 
-**A verdict does not wait for a silent home whose phones others decoded.** A review pointed out that its late tries may yet come, and turn `kept` into `broken`. To stay `incomplete` until it is
-proved gone would be safe from that, but a host that hangs for good is never proved gone. Every decode that counts was real and on time, and the same already holds of a host that is `gone`. So the manual says it.
+**A silent home is waited for only if it is still fed at the end.** A review pointed out that its late tries may yet come, and turn `kept` into `broken`. To wait for every home that is not
+proved gone would be safe from that, but a host that hangs for good is never proved gone. One that reads the feed is alive, so the run is `incomplete` until it reports or is written off.
+Any other has the limit of a host that is `gone`: its disk may hold a late try of its last seconds.
 
 **A late try stands even if nobody confirms its lower layer.** The same review found that such a try became a mere doubt, which a guest then replaced. It now stays in doubt and keeps its place.
 

@@ -134,8 +134,11 @@ class Inquest {
     if (has_vanished) silence.lost_from = first_proof(host, segments);
     const bool is_unheard = segments.end == scenario_.segments && is_off_the_last_roll(host);
     const bool is_replaced = is_replaced_at(segments.end, own);
-    silence.is_taken_over =
-        (segments.end == scenario_.segments || is_replaced) && was_stood_in_for(host, segments.end);
+    const bool is_last = segments.end == scenario_.segments;
+    if ((is_last || is_replaced) && was_stood_in_for(host, segments.end)) {
+      silence.is_still_fed = is_last && !is_unheard && seen_in(segments.end - 1).fed.contains(host);
+      silence.is_taken_over = !silence.is_still_fed;
+    }
     if (!silence.lost_from) {
       silence.is_final = (is_unheard && left_no_time_for_proof(segments)) ||
                          ((is_unheard || is_replaced) && silence.is_taken_over);
@@ -406,6 +409,13 @@ std::optional<WhileDown> LostHosts::rule(std::uint32_t host, std::uint32_t segme
     return ruled && while_down.outcome.cause == Cause::kOffAir ? while_down : ruled;
   }
   return std::nullopt;
+}
+
+bool LostHosts::may_have_played(std::uint32_t host, std::uint32_t segment) const {
+  const auto found = silences_.find(host);
+  if (found == silences_.end()) return false;
+  const Silence& last = found->second.back();
+  return last.is_still_fed && !last.is_final && segment >= last.segments.begin;
 }
 
 std::set<std::uint32_t> LostHosts::awaited() const {

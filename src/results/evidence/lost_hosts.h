@@ -19,7 +19,8 @@
 // 3. The other segments are misses in doubt, once it is known that no report will come: a successor
 //    has begun, or the host was still gone at the end. In a run's last seconds there is no time for
 //    a proof, and a tower's last roll is enough for that. If stand-ins have its phones at the
-//    run's end, or when it starts on an empty disk, it takes no such knowledge.
+//    run's end, or when it starts on an empty disk, it takes no such knowledge, unless it is
+//    still being fed.
 // 4. After a death by its own fault, the host is `failed` wherever nobody fed it. One that vanished
 //    while it was short of memory is in doubt, and so is one whose supervisor's word the
 //    collectors may have lost.
@@ -66,6 +67,8 @@ struct Silence {
   bool is_final = false;
   // Stand-ins had its phones when the run ended, or when it came back on an empty disk.
   bool is_taken_over = false;
+  // In place of that: it still read the feed at the end, so only its reports are held up.
+  bool is_still_fed = false;
   // It begins just where a process that said goodbye ended, and no parent knows of a later batch.
   bool follows_a_goodbye = false;
 };
@@ -83,6 +86,9 @@ class LostHosts {
   // unreported. `while_down` is what a host with a gap gets.
   std::optional<WhileDown> rule(std::uint32_t host, std::uint32_t segment, const Sightings& seen,
                                 WhileDown while_down) const;
+
+  // Beside its stand-ins, and its late tries would go before their decodes.
+  bool may_have_played(std::uint32_t host, std::uint32_t segment) const;
 
   // The hosts that are still expected to report.
   std::set<std::uint32_t> awaited() const;

@@ -87,7 +87,10 @@ void Rulings::add_lost_hosts(const Sightings& seen, WhileDown while_down,
     HostOutcomes& host = outcomes.hosts[index];
     if (!host.seats.empty()) continue;
     const std::optional<WhileDown> ruled = lost_->rule(index, outcomes.segment, seen, while_down);
-    if (!ruled) continue;
+    if (!ruled) {
+      host.is_awaited = lost_->may_have_played(index, outcomes.segment);
+      continue;
+    }
     host.seats.assign(settings_.assignment().seats(index), ruled->outcome);
     host.doubt = ruled->doubt;
     host.is_lost = true;

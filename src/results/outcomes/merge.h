@@ -28,6 +28,8 @@ struct HostOutcomes {
   Doubt doubt = Doubt::kNone;
   // They rest on others' word that the host was lost.
   bool is_lost = false;
+  // It owes its own batch, even if stand-ins have reported every seat.
+  bool is_awaited = false;
   RangeSet children;       // See Batch.
   RangeSet crashed_seats;  // With their receiver, or with the host.
   CountedBatches counted;

@@ -294,7 +294,11 @@ Sentences notes_on(const RunSettings& settings, const Verdict& verdict) {
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     note_on_group(scenario, scenario.groups[index], verdict.totals.groups[index], notes);
   }
-  if (!settings.simulated && !owed_by_hosts(verdict).empty()) {
+  if (!owed_by_hosts(verdict).empty() && verdict.totals.all.unreported == 0) {
+    notes.emplace_back(
+        "Stand-ins played those phones, but a late decode at home would count first. "
+        "`layercast report DIR --write-off HOST` does without that host's word.");
+  } else if (!settings.simulated && !owed_by_hosts(verdict).empty()) {
     notes.push_back(fmt::format(
         "Unreported: {}. `layercast report DIR --write-off HOST` counts a host's as not reached.",
         counted(verdict.totals.all.unreported, "outcome")));

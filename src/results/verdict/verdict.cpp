@@ -42,7 +42,8 @@ class Evidence {
     bool all_absent = true;
     for (std::uint32_t index = 0; index < assignment.hosts; ++index) {
       const HostOutcomes& host = outcomes.hosts[index];
-      const bool is_reported = host.is_wholly_reported() || assignment.seats(index) == 0;
+      const bool is_reported =
+          (host.is_wholly_reported() && !host.is_awaited) || assignment.seats(index) == 0;
       all_absent =
           all_absent && is_reported &&
           std::ranges::find(host.seats, Absence::kPresent, &Outcome::absent) == host.seats.end();

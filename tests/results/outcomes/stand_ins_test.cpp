@@ -167,6 +167,22 @@ TEST_F(StandInsTest, SoIsWhatNobodyPlayedOfAHomeThatIsSilentToTheEndAndIsStillAw
   }
 }
 
+TEST_F(StandInsTest, ASilentHomeThatIsStillFedMayHaveBeenLateSoTheVerdictWaitsForIt) {
+  for (const std::uint32_t segment : {2, 3}) {
+    batch(0, segment).guests = {guests_of(1, {0, 4})};
+    batch(0, segment).children.add(Range::only(1));
+  }
+  std::erase_if(batches, [](const Batch& one) { return one.host == 1 && one.segment >= 2; });
+  run->store({seal(Incarnation{.run = kRun, .host = 1, .id = 1})});
+  EXPECT_THAT(reasons(), testing::ElementsAre("host-2 has not reported segments 2-3."));
+  EXPECT_EQ(json()["stood_in"], 8);
+
+  run->directory().write_off({1});
+  EXPECT_EQ(json()["verdict"], "kept");
+  batches = {run->batch(1, 2, kLate)};
+  EXPECT_EQ(json()["verdict"], "broken");
+}
+
 TEST_F(StandInsTest, AHostThatJoinedPlaysGuestsAndOwesNothing) {
   std::ranges::fill(home().outcomes, kDown);
   Batch joined = run->batch(6, 2);
