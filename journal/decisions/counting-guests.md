@@ -35,7 +35,7 @@ The operator still waits for such a host, and its own account takes the place of
 proved gone would be safe from that, but a host that hangs for good is never proved gone. One that reads the feed is alive, so the run is `incomplete` until it reports or is written off.
 Any other has the limit of a host that is `gone`: its disk may hold a late try of its last seconds.
 
-**A late try stands even if nobody confirms its lower layer.** The same review found that such a try became a mere doubt, which a guest then replaced. It now stays in doubt and keeps its place.
+**A late miss stands even if nobody confirms its lower layer.** The same review found that it became a mere doubt, which a guest then replaced: [Z110](../bugs/Z110-guest-replaces-an-unconfirmed-late-try.md).
 
 **The rule of resumption stays.** A host that takes three segments to resume breaks the run even if others covered for it. The promise is about the process, and the next time there may be no room.
 

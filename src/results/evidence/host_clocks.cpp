@@ -158,7 +158,12 @@ void HostClocks::demand_confirmation(Batch& batch, bool is_cut_off,
     if (outcome.layer == 0 && !miss_or_absent) continue;
     const bool present = outcome.absent == Absence::kPresent;
     if (present && outcome.layer >= targets[seat]) batch.unconfirmed_hits.add(Range::only(seat));
-    if (present && outcome.cause == Cause::kMissed) batch.unconfirmed_late.add(Range::only(seat));
+    // As with no layer, it missed by any clock. A doubt would give way to a stand-in's decode.
+    if (settings_.stand_ins && present && outcome.cause == Cause::kMissed &&
+        outcome.layer < targets[seat]) {
+      outcome.layer = 0;
+      continue;
+    }
     outcome = {0, present ? Cause::kInDoubt : Cause::kMissed, outcome.absent};
     if (present) batch.doubt = Doubt::kClock;
   }

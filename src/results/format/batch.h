@@ -297,8 +297,6 @@ struct Batch {
   std::optional<Unconfirmed> unconfirmed;
   // Those that HostClocks has put in doubt, although they reached their target. It is not stored.
   RangeSet unconfirmed_hits;
-  // Likewise those that had a layer, and were late with the next.
-  RangeSet unconfirmed_late;
 
   // What format 1 had in place of that evidence. It is read, and never written.
   std::optional<WitnessEvidence> witness_evidence;

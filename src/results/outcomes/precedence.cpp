@@ -28,7 +28,6 @@ Standing standing_of(const Batch& batch, std::uint32_t seat) {
       if (!had_the_block || !was_begun(batch, seat)) break;
       return Standing::kSpent;
     case Cause::kInDoubt:
-      if (had_the_block && batch.unconfirmed_late.contains(seat)) return Standing::kSpent;
       return batch.unconfirmed_hits.contains(seat) ? Standing::kUnconfirmed : Standing::kInDoubt;
     case Cause::kFeed:
     case Cause::kOffAir:

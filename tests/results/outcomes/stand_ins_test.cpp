@@ -81,11 +81,11 @@ TEST_F(StandInsTest, ItMendsWhatItsHomeNeverBeganButNotWhatWasLateThere) {
   EXPECT_EQ(json()["stood_in"], 3);
 }
 
-TEST_F(StandInsTest, ALateTryAtHomeStandsEvenIfNoReadingConfirmsItsLowerLayer) {
+TEST_F(StandInsTest, ALateMissAtHomeStandsEvenIfNoReadingConfirmsItsLowerLayer) {
   std::ranges::fill(home().outcomes, Outcome{1, Cause::kMissed});
   home().unconfirmed.emplace(Batch::Unconfirmed());
   stand_in().guests = {guests_of(1, {0, 4})};
-  EXPECT_EQ(json()["stood_in"], 0);
+  EXPECT_EQ(json()["causes"], (Json{{"none", 30}, {"missed", 2}})) << "the other two want one";
 }
 
 TEST_F(StandInsTest, ItNeedsItsHostsClockBlockAndPresence) {
