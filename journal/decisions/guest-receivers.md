@@ -27,8 +27,9 @@ Nothing that a guest does can reach a home, but for the one cohort that it has b
 
 A home that has said nothing for an eighth of a block's time stands still, and is not counted. One that crawls is counted, and keeps one guest receiver waiting.
 
-To see it work, one of two hosts with 55,000 phones each was killed. The other's receivers were kept to one core, of which the dealer knew nothing, so it took far more guests than it could play.
-Over ten segments of Kestrel Arena it played all 550,000 outcomes of its own, and 98,665 of guests. None of either was late. That is one run.
+To see it work, one of two hosts with 55,000 phones each was killed. The other's receivers were kept to one core, of which the dealer knew nothing, so it took more guests than it could play: 17,211.
+Over ten segments of Kestrel Arena it played all 550,000 outcomes of its own, and 117,801 of the guests' 172,110. None of either was late. That is one run.
+**What the waiting gains by itself was not measured.** In the one run of a build without it, the dealer happened to give half that room, and all fitted.
 
 Homes go first even with a later segment. The plan let a guest of an earlier one pass them. That only matters while guests catch up, and it would spend the homes' backlog on segments that are allowed to be lost.
 
@@ -44,6 +45,16 @@ The bound is a phone in 5 µs on each core, or all the phones of other hosts. It
 
 A list grows while it is played, so "I have finished segment 7" may be about an older list. A guest receiver therefore writes the list's edition in the same word.
 For the same reason an order reopens the host's record of until when a segment was decoded. Without that, a reading from before the order would confirm the guests.
+
+## On real programs
+
+Each is one run of `bench/stand-in-trial --hosts 3` on three cores, in which one host is struck at 8.3 s. No phone of another host differed from `simulate`.
+
+| Run | Stood in | Most segments out |
+|---|---|---|
+| A kill, with a process for each of 1,500 phones and a margin of 100 ms | 3,500 | 0 |
+| A pause of 6 s, with 60,000 phones and a deadline of 4 s | 140,000 | 0 |
+| A kill, with 40,000 phones and segments of 200 ms | 243,402 | 3, which is 0.6 s. The verdict was `incomplete`. |
 
 ## A slow home
 
