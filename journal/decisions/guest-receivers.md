@@ -92,3 +92,11 @@ until that segment's turn is over. We first waited only for its opening. In a ro
 A guest receiver that is stopped, or does not start, makes the host shed its guests and nothing else. A single crash is over before two timings have seen it, and moves nobody.
 
 A host beats until the run's last deadline, even if it has sealed everything. Otherwise the first to finish would be taken for lost.
+
+## Limits
+
+These are from reading, and have not been tried.
+
+- Guests give way only to their own host's receivers. Those of another host on the same cores are their equals.
+- No outcome steers a move. So guests stay with a stand-in that cannot play them for a reason which its probe does not see, such as one of its own receivers that crawls.
+  They are then reported as their home is, even while others have room.
