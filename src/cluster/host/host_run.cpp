@@ -348,8 +348,10 @@ void HostRun::draft(const Turn& turn) {
 
   const Instant origin = gate_.origin_of(segment);
   if (segment >= finished_) timeliness_.note_decoding(segment, origin, BootClock::now());
-  timeliness_.note_last_decode(segment, last_decode);
-  timeliness_.flag(batch, handlers_.readings());
+  // A draft has no guests, which may have decoded later. The batch must answer for those too.
+  Timeliness without_guests = timeliness_;
+  without_guests.note_last_decode(segment, last_decode);
+  without_guests.flag(batch, handlers_.readings());
   gate_.describe(batch);
   handlers_.drafted(std::move(batch),
                     origin + schedule_.send_time(schedule_.first_slot_of(segment)));

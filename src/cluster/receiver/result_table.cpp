@@ -121,7 +121,7 @@ std::optional<PhoneResult> ResultTable::result(std::uint32_t segment, std::uint3
                         static_cast<Cause>(kCause.get(entry))};
   if (outcome.layer > layers_ || outcome.cause > Cause::kFeed ||
       (outcome.cause == Cause::kNone ? !is_a_top_[outcome.layer] : outcome.layer == layers_)) {
-    return PhoneResult{{.cause = Cause::kFailed}};
+    return PhoneResult{.outcome = {.cause = Cause::kFailed}, .is_garbled = true};
   }
   return PhoneResult{
       outcome, std::min(earliest_decode_ + kDecodeTime.get(entry) * decode_unit_, latest_decode_),

@@ -28,6 +28,8 @@ struct PhoneResult {
   Duration decode_time{};
   Duration latency{};
   bool was_retried = false;
+  // No sound process wrote it. It reads as kFailed.
+  bool is_garbled = false;
 };
 
 class ResultTable {

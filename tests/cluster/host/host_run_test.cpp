@@ -72,6 +72,7 @@ class HostRunTest : public testing::Test {
             .owes_before = [this](std::uint32_t segment) { owed_before = segment; },
             .resumed_slowly = [this](std::uint32_t count) { slow_resume = count; },
             .sealed = [this](Batch batch, Instant) { batches.push_back(std::move(batch)); },
+            .drafted = [this](const Batch&, Instant) { ++drafts; },
             .froze = [this](Range some) { frozen.add(some); },
             .readings = [this] { return readings; },
             .confirmed = [this](ClockReading one) { reported.push_back(one); }});
@@ -139,6 +140,7 @@ class HostRunTest : public testing::Test {
   bool hears_relays = false;
   std::optional<std::uint32_t> first_segment;
   std::vector<Batch> batches;
+  int drafts = 0;
   std::uint32_t owed_before = 0;
   std::uint32_t slow_resume = 0;
   RangeSet frozen;
@@ -634,6 +636,23 @@ TEST_F(StandInRunTest, AGuestThatJoinsAFinishedSegmentNeedsAReadingOfItsOwn) {
 
   EXPECT_TRUE(batches.at(0).outcomes.empty());
   EXPECT_EQ(batches[0].guests, simulated_guests(run, 0, later));
+  EXPECT_GT(batches[0].unconfirmed.value().decoded_by, ordered);
+}
+
+TEST_F(StandInRunTest, SoDoesOneThatDecodesAfterOwnPhonesWhoseMissesMakeADraft) {
+  run.scenario.groups[0].target_layer = 2;
+  const GuestSeats later = std::exchange(guests, {});
+  start_with_guests(2, 500);
+  air(0);
+  air(1);
+  run_until_time(600ms);
+  const Instant ordered = BootClock::now();
+  readings = {{ordered, clock->at_most(ordered)}};
+  host->seat(15, later);
+  finish();
+
+  EXPECT_GT(drafts, 0);
+  EXPECT_EQ(batches.at(0).guests, simulated_guests(run, 0, later));
   EXPECT_GT(batches[0].unconfirmed.value().decoded_by, ordered);
 }
 

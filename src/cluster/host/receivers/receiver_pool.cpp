@@ -234,7 +234,7 @@ Duration ReceiverPool::enter_guests(Batch& batch, const Turn& turn) const {
     }
     const PhoneResult result = receiver.table().result(turn.segment, place).value_or(PhoneResult{});
     // On a whole block, only a process that is broken can blame the feed.
-    if (fate == Fate::kCrashed || result.outcome.cause > Cause::kMissed) {
+    if (fate == Fate::kCrashed || result.is_garbled || result.outcome.cause > Cause::kMissed) {
       return GuestBook::Try{{.cause = Cause::kFailed}, /*has_crashed=*/true};
     }
     receiver.enter_times(batch, result);

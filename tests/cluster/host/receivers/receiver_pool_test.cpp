@@ -539,6 +539,20 @@ TEST_F(StandInPoolTest, ARunWithoutStandInsHasNoGuestReceiverAndListsNoPlace) {
   EXPECT_TRUE(batch.unplayed_places.empty());
 }
 
+TEST_F(StandInPoolTest, AGuestWhoseResultNoPhoneCanHaveHasCrashed) {
+  start_with_guests();
+  const Mapping memory(open_shared_memory("layercast-guest-tables"), Mapping::Access::kReadWrite);
+  ResultTable table(memory.bytes(), run.scenario, pool->most_guests());
+  table.set_result(0, 0, {{3, Cause::kNone}});
+  table.set_result(0, 1, {{1, Cause::kFeed}});
+
+  turn = {0, BootClock::now(), Instant::max()};
+  seal();
+  const Guests crashed{1, RangeSet({2, 4}), std::vector(2, Outcome{0, Cause::kFailed}),
+                       RangeSet({2, 4})};
+  EXPECT_EQ(batch.guests, std::vector(1, crashed));
+}
+
 // The test writes the tables, as receivers that are stuck in a cohort would have left them.
 TEST_F(StandInPoolTest, APhoneThatWasBegunAndHasNoResultIsLateAndNotUnplayed) {
   start_with_guests();
