@@ -9,7 +9,7 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## A late verdict
 
-- [Z101](bugs/Z101-replays-delay-a-large-verdict.md): Replays run on the operator's cores alone, so a large crowd that loses many hosts waits minutes for its verdict
+- [Z101](bugs/Z101-replays-delay-a-large-verdict.md): Replays run on the operator's cores alone, so a large crowd that loses more hosts than stand-ins have room for waits minutes for its verdict
 
 ## Left over from fixes
 
@@ -36,6 +36,9 @@ Testers saw most of these once, or only read them. None has been traced. The [la
 - Layered AV1 with a packet for each layer is imported on one core, where its pieces pass their check, and refused on more. So the test of that refusal needs two cores.
 - On 57 machines, all hosts' acknowledgements now and then took 300 to 420 ms at once, [which 0.7.0's did not](measurements/where-time-goes.md#the-hard-cases-that-it-found).
 - With both towers killed and then Ctrl-C, the `in_doubt` misses were charged to "No known fault".
+- `plan --compare`, the best single mode and the table of named profiles keep the plan's span of subframes. So applying one can move the budget by a few percent.
+- Advice on Wi-Fi never tries a slower rate, and `coding.sign = "layer"` saves no slots on a carrier.
+- `send` holds the last segment of an input that stalls until the next key frame comes.
 - A hanging disk takes up to 13 s to show in `status`.
 - With costly codes on busy cores, `run --cluster` gave no answer in 120 s. A small scenario with bursts on top of fading at 30 Hz took 333 s to plan.
 - Under systemd, `DynamicUser` may remove the word of failed starts from `/dev/shm`.
