@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(layercast VERSION 0.7.0 LANGUAGES CXX
+project(layercast VERSION 0.8.0 LANGUAGES CXX
   DESCRIPTION "Plans and rehearses the broadcast of layered video to a crowd of phones")
 
 # Needs only the core's libraries; the time that it saves was not measured. It is off, because it

@@ -6,6 +6,7 @@ function(layercast_bench name)
 endfunction()
 
 layercast_bench(phone_bench layercast::os layercast::phone CLI11::CLI11 nlohmann_json::nlohmann_json)
+layercast_bench(crowd_bench layercast::phone layercast::planner CLI11::CLI11)
 
 layercast_bench(rule_survey layercast::coding CLI11::CLI11 fmt::fmt)
 target_sources(rule_survey PRIVATE ../tests/core/coding/shuffled_bound.cpp)
@@ -21,6 +22,7 @@ target_include_directories(planner_survey PRIVATE ../tests)
 layercast_bench(synthetic_run layercast::results layercast::planner CLI11::CLI11)
 layercast_bench(stock_cluster layercast::store layercast::planner CLI11::CLI11)
 layercast_bench(batch_times layercast::results CLI11::CLI11)
+layercast_bench(simulate_part layercast::simulation CLI11::CLI11)
 
 layercast_bench(collector_bench layercast::collector CLI11::CLI11)
 target_include_directories(collector_bench PRIVATE ../tests)

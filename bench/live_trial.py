@@ -166,7 +166,7 @@ def encoder_words(options: argparse.Namespace, outputs: list[int]) -> list[objec
             10,
         ]
         words += ["-maxrate", f"{rate}k", "-bufsize", f"{rate * options.segment_ms // 4000}k"]
-        words += ["-force_key_frames", f"expr:gte(t,n_forced*{options.segment_ms / 1000})"]
+        words += ["-force_key_frames", f"expr:gte(t+0.0001,n_forced*{options.segment_ms / 1000})"]
         words += [
             "-c:a",
             "aac",
@@ -181,8 +181,12 @@ def encoder_words(options: argparse.Namespace, outputs: list[int]) -> list[objec
     return words
 
 
-def result_of(seat: Seat, encoded: dict[str, dict[str, float]]) -> dict[str, Any]:
+def result_of(
+    seat: Seat, encoded: dict[str, dict[str, float]], last_segment: int, last_picture: float
+) -> dict[str, Any]:
+    """Segments and delays count up to that number, and up to the picture that left at that time."""
     lines = [json.loads(line) for line in seat.stats.read_text().splitlines()]
+    lines = [line for line in lines if line["segment"] <= last_segment]
     pictures, sound = (seat.tape.frames(kind) for kind in "va")
     left = encoded["v"]
     return {
@@ -194,7 +198,11 @@ def result_of(seat: Seat, encoded: dict[str, dict[str, float]]) -> dict[str, Any
         "foreign": sum(frame not in left for frame, _ in pictures)
         + sum(frame not in encoded["a"] for frame, _ in sound),
         "delay_ms": spread_of(
-            [1000 * (at - left[frame]) for frame, at in pictures if frame in left]
+            [
+                1000 * (at - left[frame])
+                for frame, at in pictures
+                if left.get(frame, math.inf) <= last_picture
+            ]
         ),
         **usage_of(seat.receiver),
     }
@@ -305,6 +313,8 @@ def trial(options: argparse.Namespace, stack: ExitStack) -> None:
 
     sent = [json.loads(line) for line in (folder / "sent.jsonl").read_text().splitlines()]
     encoded = {kind: dict(pair for tape in sources for pair in tape.frames(kind)) for kind in "va"}
+    # The pipes stay open, so the last segment goes only after a stall. It is left out.
+    _, last_picture = sources[0].frames("v")[-2 - math.ceil(options.segment_ms / 40)]
     result = {
         "send": {
             "segments": len(sent),
@@ -314,7 +324,7 @@ def trial(options: argparse.Namespace, stack: ExitStack) -> None:
             "planning_cpu_s": planning["cpu_s"],
             **usage_of(sender),
         },
-        "seats": [result_of(seat, encoded) for seat in seats],
+        "seats": [result_of(seat, encoded, sent[-2]["segment"], last_picture) for seat in seats],
     }
     (folder / "result.json").write_text(json.dumps(result))
     print(result["send"], *result["seats"], sep="\n")

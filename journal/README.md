@@ -6,10 +6,13 @@ today's are in [the manual](../docs/figures.md) and beside the code.
 | Folder | Holds |
 |---|---|
 | [`decisions/`](#the-decisions-that-matter-most) | One page for each design decision |
+| [`studies/`](#studies) | What we found out before 0.8.0, and what we chose not to build |
 | [`measurements/`](#measurements) | Speed, cost and trials at scale |
 | [`checks/`](#checks) | The promises and the releases, checked from outside |
 | [`bugs/`](bugs) | One file for each bug: who found it, its cause, the fix and what that cost. See also the [known issues](../docs/known-issues.md), the [open bugs with no case](open-bugs.md) and the [fixes by release](fixes-by-release.md). |
 | [`patches/`](#patches) | The designs that lost |
+
+Hashes name commits of this history. The exception is the work between 5ec6ec6a and 615f3165, whose steps were joined into the latter, so the pages on 0.5 name some that are gone.
 
 ## The decisions that matter most
 
@@ -22,10 +25,14 @@ They follow a packet from its plan to the verdict.
 | [The worst phone](decisions/worst-phone.md) | Which phases and offsets a bound holds for, and what its 99.9% covers |
 | [SINR](decisions/sinr.md) | How a seat's SINR, fading and drift become losses in each mode |
 | [True fading](decisions/true-fading.md) | The tape that phones and planner share, and how close it is to a reference |
+| [Planning time](decisions/planning-time.md) | Drawing fewer paths of fading, and what is still slow |
 | [Carrier](decisions/carrier.md) | Where the thresholds of LTE come from, how bearers are fixed, and what unicast pays for |
 | [Tables](decisions/tables.md) | Reading only what the user named, and the recipes for recording a trace |
 | [The shuffled code](decisions/shuffled-code.md) | Sparse rows whose odds depend only on a count: the prototype, the proof and its traps |
-| [Its decoder](decisions/shuffled-decoder.md) | A complete solver, what tuning gained and did not, and the roofline |
+| [Dealt rows](decisions/dealt-rows.md) | Lighter XOR rows from shuffled decks: the proof, the rule, and where a grid missed |
+| [Grades](decisions/grades.md) | How the tables choose each layer's weight, and why layers were dense or sturdy |
+| [The shuffled code's decoder](decisions/shuffled-decoder.md) | A complete solver, what tuning gained and did not, and the roofline |
+| [A phone's cycles](decisions/phone-cycles.md) | The roofline on EPYCs, what each step gains, and why the hash stays |
 | [The checksum](decisions/checksum.md) | A hash with a proved bound: its proof, its roofline and its rivals |
 | [Stalled cores](decisions/stalled-cores.md) | Playing a cohort again, the evidence for it, and the head start |
 | [Stand-ins](decisions/stand-ins.md) | Who decides which host plays a lost or slow host's phones, and what real runs showed |
@@ -42,6 +49,7 @@ They follow a packet from its plan to the verdict.
 
 | Page | Decides |
 |---|---|
+| [A large crowd's verdict](decisions/tally-on-threads.md) | Counting outcomes on many threads, and what a verdict still costs |
 | [Codes](decisions/codes.md) | Which code makes decoding cheap |
 | [Groups](decisions/code-groups.md) | Cheap rows at the smallest budget: groups or graded XOR, and how the planner picks them |
 | [XOR rows](decisions/xor-rows.md) | Decoding by short programs over strips, with every row a checkpoint |
@@ -130,6 +138,7 @@ They follow a packet from its plan to the verdict.
 | [Handshakes](decisions/handshakes.md) | Why hosts seek no spares while the towers are down, and what TLS resumption would gain |
 | [A header of 16 bytes](decisions/lean-header.md) | The header, the trailer and the label |
 | [Signed layers](decisions/layer-signatures.md) | The switch that signs only each layer, and why not TESLA |
+| [An early start](decisions/early-start.md) | Sending a segment while it is being filmed, and [NORM beside it](measurements/norm.md) |
 | [Live video](decisions/live.md) | How it is cut, fitted, paced and played |
 | [Probes](decisions/probe.md) | Measuring a venue, and reading records and captures |
 | [Guest receivers](decisions/guest-receivers.md) | How a host plays other hosts' phones without costing its own |
@@ -140,8 +149,23 @@ They follow a packet from its plan to the verdict.
 | [Packets of full size](decisions/packets-of-full-size.md) | A packet's span of subframes, and how it is chosen |
 | [Today's carriers](decisions/todays-carriers.md) | 5G Broadcast, NR MBS and Wi-Fi as tables |
 | [A host's speed](decisions/speed-probe.md) | How a host knows how many phones it has time for |
+| [Trusting a reading](decisions/trusting-a-reading.md) | What rented hosts really had time for, and why the yardstick is real phones |
+| [Full machines](decisions/full-machines.md) | How full one machine runs, and sizing by the dearest stretch |
 | [Spare room](decisions/spare-room.md) | How full machines run with stand-ins |
+| [Previews](decisions/previews.md) | Keeping what a vanished host had already decoded |
 | [Adding hosts](decisions/adding-hosts.md) | Why nodes accept any certified host |
+
+## Studies
+
+| Page | About |
+|---|---|
+| [Air time](studies/air-time.md) | Why no code spans segments or layers, and why peaks do not borrow |
+| [Other tools](studies/peers.md) | FFmpeg, GStreamer, udpcast, NORM and SRT on one-way links |
+| [Antennas](studies/radio.md) | What they and delay profiles are worth |
+| [Can a phone cost half?](studies/phone-cost.md) | Prototypes, and what gained nothing |
+| [The cluster of 0.7.0](studies/cluster.md) | Random faults, growth, and which bugs a redesign could end |
+| [Eight jobs](studies/users-jobs.md) | What an engineer could not do, and still cannot |
+| [A review of the design](studies/review.md) | Five steps, and virtual time |
 
 ## Measurements
 
@@ -152,6 +176,9 @@ They follow a packet from its plan to the verdict.
 | [Costs since 0.6.0](measurements/costs-0.7.md) | What the fixes cost in time, slots and crowds |
 | [Operating 0.5.0](measurements/operating.md) | What an operator met, with figures for many hosts and a long run |
 | [A match on cheap machines](measurements/cheap-machines.md) | One trial in three sizes, and a recount that needs no rule of absence |
+| [A whole match with stand-ins](measurements/whole-match-0.8.md) | 90 minutes with a cut zone and a tenth of the hosts lost, and no missed deadline |
+| [The trials of 0.8.0](measurements/trials-0.8.md) | 40,000 processes on 1,000 machines, and five million phones that lose a third of theirs |
+| [Five million phones, again](measurements/trials-0.8-again.md) | Two more runs, of which the second met the pass mark |
 | [The long trials of 0.6.0](measurements/trials-0.6.md) | A whole match, and two questions for separate machines |
 | [Many hosts on one machine](measurements/many-hosts-0.7.md) | The faults of the trial on 1,000 machines, on 144 hosts |
 | [Scale](measurements/scale.md) | What broke on the way to 1,000 machines, a whole match and a million phones |
@@ -159,8 +186,10 @@ They follow a packet from its plan to the verdict.
 | [Where CI's time goes](measurements/ci-time.md) | What shortened CI, and what did not |
 | [Margins of the fault tests](measurements/test-margins.md) | How near each planted bug comes to going uncaught |
 | [Tests on a slower machine](measurements/tests-on-a-slower-machine.md) | The tests' margins |
+| [The margins of 0.8.0](measurements/margins-of-0.8.md) | Which tests are nearest to failing by chance |
 | [Speed of 0.4](measurements/speed-0.4.md) | Every run against 0.3.0 |
 | [Costs of 0.5](measurements/costs-0.5.md) | What the fixes cost in time and slots, against 0.4.0 |
+| [Speed of 0.8.0](measurements/speed-0.8.md) | Budgets, times and crowds against 0.7.0 and the first version, and the hardware's limit |
 | [Speed of 0.6](measurements/speed-0.6.md) | Planning, budgets and phones, against 0.5.0 and the first version |
 | [Speed](measurements/performance-0.2.0.md) and [scale](measurements/scale-0.2.0.md) as of 0.2.0 | The logs of that release |
 
@@ -173,7 +202,17 @@ They follow a packet from its plan to the verdict.
 | [The last check of 0.5](checks/final-check-0.5.md) | [the promises](checks/final-check/promises.md), checked from outside for the [cluster](checks/final-check/cluster.md), the [planner and files](checks/final-check/planner-and-files.md) and [operations](checks/final-check/operations.md), and the [original scripts](checks/final-check/original-scripts.md) of earlier bugs |
 | [The promises of 0.6](checks/promise-check-0.6.md) | The manual's promises, checked from outside under load |
 | [The promises of 0.7](checks/promise-check-0.7.md) | 173 promises, checked from outside under faults |
+| [The promises of 0.8](checks/promise-check-0.8.md) | 28 promises, checked from outside with 486,000 phones under faults, and what was left out |
 | [The last checks of 0.7.0](checks/release-0.7.md) | A whole match, the bugs' first scripts, the package and earlier releases |
+| [Installing 0.8.0](checks/release-0.8.md) | The package, an install from git, and the runs, clusters and commands of 0.7.0 |
+| [A first use of 0.8.0](checks/first-use-0.8.md) | What stopped a model that had read only the README and the guide |
+| [Files, plans and outputs](checks/files-plans-and-outputs.md) | Users' traces, seats, sizes and videos, plans on carriers, and the pages |
+| [Live video](checks/live.md) | `send`, `receive`, `probe` and the library, with encoders as people run them |
+| [True fading and the carriers](checks/fading-and-carriers.md) | Their plans against `simulate` |
+| [The early start](checks/early-start.md) | `video.chunk_ms` with the other keys and in `send`, and the checker's rules for it |
+| [The early start, again](checks/early-start-again.md) | The same with faults, the library and encoders that stall |
+| [Stand-ins and the verdict](checks/stand-ins-and-verdict.md) | Stand-ins, replays and retries, tried together from outside |
+| [Dealt rows and the faster phone](checks/dealt-rows-and-phones.md) | The proof, its rule, each phone's own work, and some changed tests |
 | [Installing 0.6.0](checks/release-0.6.md) | The package, an install from git, the runs of every release, and a first use of the manual |
 
 ## Patches
@@ -191,11 +230,12 @@ These are failed attempts at bugs:
 | Patch | Tried | For |
 |---|---|---|
 | [Any asker](patches/confirmed-deadlines-any-asker.patch) | A tower gives a reading that only members beside it second to any asker elsewhere | [O60](bugs/O60-two-machine-back-end.md) |
+| [Levelling](patches/stand-ins-levelling.patch) | A collector moves guests from full stand-ins to idler ones | [Z1500](bugs/Z1500-stand-ins-offer-less-than-sizing-counts.md) |
+| [Other yardsticks](patches/other-yardsticks.patch), [logged readings](patches/log-readings.patch) | Other fixed work as a measure of a core's speed | [Z1603](bugs/Z1603-a-host-that-reads-too-fast-keeps-its-phones.md) |
+| [Quick looks after a wait](patches/quick-looks-after-a-wait.patch), [three cores](patches/v470-on-three-cores.patch) | A host looks often once it gets its run, or the case gets more CPU | [V470's margin](measurements/margins-of-0.8.md) |
 | [Rival dials](patches/links-rival-dials.patch) | A silent link stands while quick dials are made beside it | [J213](bugs/J213-sudden-long-delay-loses-the-feed.md), [J321](bugs/J321-slow-way-never-redialled.md) |
 | [First handshakes](patches/absence-first-handshakes.patch) | A first silence is no cut while a peer's kernel holds a connection | [V301](bugs/V301-slow-handshakes-pass-for-a-cut.md) |
 | [A witness](patches/memory-kill-witness.patch) | Evidence of a kill for lack of memory that outlasts a reboot | [J212](bugs/J212-memory-kill-then-reboot.md) |
 | [Late packets](patches/tables-late-packets.patch) | A negative loss is taken off any earlier row that has few | [J347](bugs/J347-late-packets-counted-as-lost.md) |
 | [Late polls](patches/tables-late-polls.patch) | A row makes up for a silence at the rate of its quiet neighbours | [J258](bugs/J258-late-poll-at-a-varying-rate.md) |
 | [Short turns](patches/tables-short-turns.patch) | A step back through two repeats is the turn that `sent` lacks | [J259](bugs/J259-outage-just-short-of-a-turn.md) |
-
-[`patches/unfinished/`](patches/unfinished) has work that is meant to land, most of it with its own page of the journal. Delete each patch as it does.

@@ -1,6 +1,18 @@
 # Fixes by release
 
-The changelog names the fixes that most users would notice. These are its whole lists up to 0.7.0. [`bugs/`](bugs) has the story of each.
+The changelog names the fixes that most users would notice. These are the longer lists. [`bugs/`](bugs) has the story of each.
+
+## 0.8.0
+
+Besides those of the changelog:
+
+- Doppler makes narrow subcarriers interfere (`fading.spacing_khz`).
+- An offset in a heading of seats is no longer read in silence. Damaged frames, a step of the clock beside a loss, and a list of frames in place of segments are refused with their cause.
+- `import` also refuses a cut frame after a copy into another container.
+- A trace under `shared_fades` needs fewer slots with many sizes, and a layer that only just fits under drift is sent.
+- A fault whose results are missing costs "not known" (`results_missing`), where it cost "nothing".
+- The verdict of a large crowd is counted on many threads.
+- The report marks moves and gives each layer's SINR. A sweep names streams, crosses out infeasible points, and hides a series on a click.
 
 ## 0.7.0
 

@@ -3,9 +3,9 @@
 The [known issues](../docs/known-issues.md) have the open bugs that a test shows. These have no test yet. Most come from reading, so reproduce
 each first. Where a fix left something over, the end of its file says what.
 
-## Misses that no fault explains
+## Stand-ins that lack room
 
-- [KA9](bugs/KA9-whole-match-failed-isolation.md): In a whole match, hosts that nothing struck missed outcomes
+- [Z2301](bugs/Z2301-a-full-stand-in-leaves-a-few-guests-out.md): After the whole loss that `run` left room for, a full stand-in can leave a few of its guests unplayed for ten segments
 
 ## A late verdict
 
@@ -27,6 +27,9 @@ each first. Where a fix left something over, the end of its file says what.
 
 Testers saw most of these once, or only read them. None has been traced. The [last tests](checks/tests-of-11b067f0/) list more.
 
+- A run of 532,000 phones that lost all collectors and both towers [missed 36,135 deadlines](checks/promise-check-0.8.md#the-method), and was not judged.
+- With five million phones, the slowest 1% of acknowledgements [take about a second](measurements/trials-0.8-again.md).
+- A table is believed against another of its cells in [a few more ways](checks/files-plans-and-outputs.md#seen-and-left).
 - Restoring a mid-run backup of every node can give `cut_off` rows to phones that had decoded. It did not in 18 tries, with nodes stopped in several orders and restored after the run.
   One had such rows before the restore, on hosts that outlived the back end by 3 s. That is the rule for decodes that no reading confirms.
 - A start that is held up between two pauses, or several times before one, may count for too little. The file of V410 says how.
@@ -38,9 +41,10 @@ Testers saw most of these once, or only read them. None has been traced. The [la
 - With both towers killed and then Ctrl-C, the `in_doubt` misses were charged to "No known fault".
 - `plan --compare`, the best single mode and the table of named profiles keep the plan's span of subframes. So applying one can move the budget by a few percent.
 - Advice on Wi-Fi never tries a slower rate, and `coding.sign = "layer"` saves no slots on a carrier.
-- `send` holds the last segment of an input that stalls until the next key frame comes.
+- In chunks, a stall of the encoder [costs `send` a segment more](checks/early-start-again.md#send-and-receive) than it does with whole segments. That check also met two refusals under fading that took minutes on a busy machine.
 - A hanging disk takes up to 13 s to show in `status`.
-- With costly codes on busy cores, `run --cluster` gave no answer in 120 s. A small scenario with bursts on top of fading at 30 Hz took 333 s to plan.
+- With costly codes on busy cores, `run --cluster` gave no answer in 120 s.
+- Several groups of seats, or a refusal under fading, [take up to 30 s of CPU to plan](decisions/planning-time.md#what-is-left). A `budget` below a packet's span is offered a few slots too many.
 - Under systemd, `DynamicUser` may remove the word of failed starts from `/dev/shm`.
 
 ## Unsteady or missing tests
@@ -48,7 +52,7 @@ Testers saw most of these once, or only read them. None has been traced. The [la
 - [KA25](bugs/KA25-stalls-fail-cases.md): A stall of the machine can fail tests
 - [KA26](bugs/KA26-cases-beside-a-busy-neighbour.md): Some cases fail beside a busy neighbour
 - [V430](bugs/V430-redialling-case-needs-a-fast-machine.md): Case H11 can fail on a much slower machine
-- Case V470 failed once in 24 runs on a busy machine, after its fix. Case Y14's script once missed 8,442 outcomes in the first segment, before any trial.
+- Cases V470 and B100 [fail on a much slower machine](measurements/margins-of-0.8.md). Case Y14's script once missed 8,442 outcomes in the first segment, before any trial.
 - [KA27](bugs/KA27-margins-with-waves.md): Three schedules' margins were not counted again with waves
 - [KA28](bugs/KA28-fixes-without-a-test.md): Some fixes have no test that fails without them
 - [KA29](bugs/KA29-promise-check-left-gaps.md): The check of 0.6.0's promises left out the full crowd and several faults

@@ -31,6 +31,7 @@ and video is sent like that. So a queue that grows slowly still needs the times 
 With a sender whose pace swings by 40%, a sudden delay is refused, or counts up to 40% too many as late. Both are on the safe side.
 
 The rules cost the reader 38 lines, which takes it past the 5,682 that we meant it to keep to. We found only a few to delete for them.
+[The next check](../checks/files-plans-and-outputs.md#the-readers-length) brought it back.
 
 ## Test
 

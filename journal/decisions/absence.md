@@ -233,3 +233,12 @@ either finding as it starts. If the machine reboots before that, it is taken for
 
 Its supervisor reports either finding to the collectors at once, in case no process follows. It also keeps a link to each, so a host
 that hangs is not [gone](lost-hosts.md#hosts-that-do-not-come-back). On SIGTERM a host delivers what it has sealed and a goodbye, for at most 2 s.
+
+## Later rules, as of 6444f18c
+
+- Under a deadline shorter than a segment, phones are played before their turn. A pause of 1.5 s or more counts in that time too.
+- A restarted host may have taken its first time from a peer that had stood still. Unless a sound peer had agreed with it, the segments before its corrected start are
+  `in_doubt`, or `failed` if they directly follow a crash. Its batches of them only stand for that gap, and give way to any other batch of the host.
+- After a crash, a host compares the time that it is told with its last process's clock, which `progress` keeps until a reboot. If that time is over 50 ms behind,
+  the host does not begin until it is corrected, or a new reading bears it out, or it has waited as long as it is behind. The crash's gap lasts meanwhile,
+  and takes in any pause that the crashed process had sealed ahead of the true time.

@@ -471,3 +471,11 @@ host-9/0,pause,1799105310.4,1799105312.0,
 | `kind` | `kill`, `power`, `wipe`, `notice` (SIGTERM and a wipe), `rewind` or `flip` (a bit of its databases); `pause`; `cut`, `mute` (what it sends is lost) or `deaf`; `full`, `slow`, `stall` or `cold` (its disk; the last slows the first read of each video file); `starve` (its CPU). `clock`, `stranger` and `no_udp` excuse nothing. |
 | `end` | When it was started again, resumed or healed. Empty for never. |
 | `peers` | Optional. The nodes or roles on the other side of a cut. Empty for all. |
+
+## Later rules, as of 6444f18c
+
+- The schedules named `stand_ins_*` run with `--stand-ins always`, which `random` and `calm` take too. The judge then holds a guest to its stand-in's faults, and counts the phones
+  that are out for too long, move without need or do not go home.
+- A stall of the machine excuses nothing in a case. The lab cannot step a wall clock, or freeze a machine with its clock.
+- `check match full` has 200 hosts that get lost and replaced, and needs 32 cores. `check match many` has 144 hosts and a cut that heals slowly, and needs 18.
+- `build/bench/simulate_part` shares a large simulation among machines.

@@ -128,3 +128,12 @@ A batch goes by its last decode. A reading is looser by the time that its questi
 - Any growth of the round trip while answers stay prompt, less what they are late by.
 
 If the rest is more than the decode had to spare, the batch can stay in doubt.
+
+## Later rules, as of 6444f18c
+
+- Phones that reached their target are absent, and not `in_doubt`, if the host was killed or cut off within 1.2 s of sealing them and never learnt the time again.
+- If a slow link leaves the readings too loose, the host times its blocks earlier, by 1% of the time and up to 0.4 s.
+- Without the operator, decodes stay in doubt if a tower dies for good in the run's last 3 s. A deadline shorter than a segment lengthens those 3 s by the difference.
+- Nodes keep the time of a stopped run until the next one begins, so its last decodes get their readings too.
+- A step of the wall clock serves only as a hint of a freeze. An operator that has fallen behind takes the time of the towers. A supervisor dates each fault by its own clock,
+  which only a reading from the operator puts back.

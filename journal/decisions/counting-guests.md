@@ -57,6 +57,8 @@ We looked for evidence that would excuse them, and found none.
 
 A host that says goodbye leaves no doubt, and nor does one that returns with its disk.
 
+The last row was wrong, since a heavy crowd has a second of head start. [Previews](previews.md) have since ended most of this doubt.
+
 ## The checker
 
 The judge ranks each phone's stored reports itself, in `judge/precedence.py`, and holds the export's layer and host against that. A guest has the excuses of its stand-in,

@@ -133,3 +133,16 @@ the same few hundred bytes of every packet, which stays in the cache, and hash i
 with a flipped bit decodes alone. Outcomes are the same as one by one.
 
 [The library](../../docs/library.md) gives a layer with the packet that makes its rank full.
+
+## The rules in detail, as of 6444f18c
+
+A phone recovers the e source packets that it lost from as many repair packets. If the layer's hash then differs, it does not try again with other packets.
+
+| Rows | Method | Multiply-adds |
+|---|---|---|
+| XOR | Peel, inactivate and eliminate over GF(2). Dense rows serve only for the shortfall s. | About e w plain XORs, and s K |
+| Dense, or a density of 0.4 and more | Invert the e by e system, then two matrix products. | e K |
+| Sparser | Peel and inactivate, in the code's field. | About e K times the density |
+
+A layer of under 20 packets, or with under about 13 repair packets, is dense. A sparse density is rounded up to a multiple of 1/65,536.
+The kernel `gfni` needs GFNI and AVX-512 BW, DQ, VL and VBMI2, and `avx2` needs BMI2 too. The checksum uses the widest carry-less multiplication that the CPU has, up to the kernel's own width.

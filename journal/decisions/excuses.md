@@ -209,3 +209,12 @@ A tower's last records die with it, so each batch also names the collectors that
 Towers ask the collectors for an answer four times a second, and so do hosts while their feed is dry. A
 collector at the asker's own address does not count, unless all three are there. For a tower it also counts if the
 others share one machine. No collector proves a cut that needs silences of under 1.5 s, since it may have stuttered itself.
+
+## Later rules, as of 6444f18c
+
+- A host that still hears a collector on the towers' side, or all three, is not `cut_off`: its feed has failed.
+- Between a cut and the host's next slot, misses are `in_doubt`, since the cut may heal link by link. So are those at the edges of a cut, if the segments around it show that the
+  feed had failed anyway, and those of a cut of under 1.5 s just after a fault of the towers. A zone's cut ends when one of its collectors is back, even if the host notices nothing.
+- A host that dies between a turn in which a phone was not done and that segment's seal leaves the segment `in_doubt`.
+- A full, hanging or rewound disk may know too little about how far its host got. So a host also tells its feed parents, and leaves marks with the collectors when its feed fails.
+  If a host that said no goodbye returns on a copy of its files, the blocks that it may have held are `in_doubt`.

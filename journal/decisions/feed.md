@@ -261,3 +261,10 @@ whichever is more, the child is skipped and must fetch.
 Towers and hosts serve the feed to hosts and the operator alone.
 [`feed.proto`](../../src/cluster/feed/protocol/feed.proto) has the messages, and
 [`timing.h`](../../src/cluster/feed/timing.h) the times.
+
+## Later rules, as of 6444f18c
+
+- A tower feeds at most 16 hosts. A slot that has not come by the end of its block is missing for good, and until then holds back only its own block.
+- A link takes TCP by itself where datagrams do not get through, or over a fifth are lost. If the kernel refuses BBR too, bundles take turns on 16 connections.
+- Towers sign the run's settings, so any node can pass those on. After the last segment, parents still serve the settings and the time, so a host that returns late can report.
+- A tower stays off air for a segment whose video file differs from the run's hash, and stops sending one for which the store answers with another plan than its disk has.

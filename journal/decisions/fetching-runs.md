@@ -79,3 +79,14 @@ A run that another replaced on air ends there, and is `incomplete`. Its operator
 logs what befalls the nodes. So no fault strikes once it is gone, and a new directory's verdict has no `events`.
 An operator that is stopped or asleep skips the faults that it misses by over 3 s, and blames no node for that time.
 One whose directory is removed exits with status 4, and the run stays on the cluster.
+
+## Later rules, as of 6444f18c
+
+- A host that got SIGTERM and delivered its reports owes none. A write-off leaves out the end that a stopped or replaced run lacks.
+- A fetch makes dropped plans again, if it can read the run's video. Releases may plan differently, so a run from before an upgrade keeps its plans as long as its reports,
+  and they do not count towards the 5,000. If they were dropped before the upgrade, only the directory that fetched them is sure to have them.
+- After all three collectors are restored, a new copy of an earlier run has a lost host `in_doubt`, and is `incomplete` if the run had a fault that could be lifted.
+  After all three members are, later runs can still be fetched, but lack their plans.
+- Towers give each run's settings to the collectors, so that its reports can be fetched after the store has lost it. A collector that starts waits 3 s for one that is out of reach.
+- In a run's directory, only `nodes.json` and the JSON files of 0.2.0 have no checksum. A damaged `run.json`, `written-off.json` or plan ends a command with status 2.
+  Damaged outcomes are read from another copy or count as unreported, with a note. No verdict rests on `log.json`, and a read-only copy can be read.

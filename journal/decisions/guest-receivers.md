@@ -22,7 +22,7 @@ Guests therefore have receivers of their own, one for each of the host's cores. 
 | **Guests look when the homes are due** | Built. |
 
 Only the last was built, so the others are judged on paper. Each receiver already writes in its table, before every cohort, that it is at work. A guest receiver maps those tables
-read-only and counts. The first plays while one core is free, and the last while all are. So no more processes are awake than there are cores, and the homes' code has not changed.
+read-only and counts. The first plays while one core is free, and the last while all are, and [they change places](../bugs/Z1602-the-last-guest-receiver-starves.md). So no more processes are awake than there are cores, and the homes' code has not changed.
 Nothing that a guest does can reach a home, but for the one cohort that it has begun when they wake.
 
 A home that has said nothing for an eighth of a block's time stands still, and is not counted. One that crawls is counted, and keeps one guest receiver waiting.
@@ -95,8 +95,6 @@ A host beats until the run's last deadline, even if it has sealed everything. Ot
 
 ## Limits
 
-These are from reading, and have not been tried.
-
-- Guests give way only to their own host's receivers. Those of another host on the same cores are their equals.
+- Guests give way only to their own host's receivers. Those of another host on the same cores are their equals, which leaves each host its share. [Two runs](../checks/stand-ins-and-verdict.md) showed no harm.
 - No outcome steers a move. So guests stay with a stand-in that cannot play them for a reason which its probe does not see, such as one of its own receivers that crawls.
-  They are then reported as their home is, even while others have room.
+  They are then reported as their home is, even while others have room: [Z1702](../bugs/Z1702-guests-wait-for-a-receiver-that-crawls.md).

@@ -72,7 +72,8 @@ The checksum lies among the bytes that it covers, in each packet's last line. Th
 
 We had planned the first, believing that nobody may write to a shared strip. But a strip is one thread's copy, and its phones take turns.
 So the hash's loops and their proof stay as they were, the length and the padding are hashed like video, and every flip in a packet that
-a phone uses still fails it. The pinned outcomes under corruption did not move.
+a phone uses still fails it. The pinned outcomes under corruption did not move. [Later](phone-cycles.md) two phones came to use a strip at once,
+and the hash now corrects for those bytes instead.
 
 ## A second plan
 

@@ -39,7 +39,8 @@ up to 350 ms at a change of quality, and splitting it into frames needs a parser
 are matched by the nearest key frame, within 100 ms, and take the leader's start.
 
 **Who cuts.** If each input cut itself, a change of scene or a late join would put two out of phase for good. So the lowest running rendition
-leads, and the others join with their GOPs of the same time.
+leads, and the others join with their GOPs of the same time. How long it waits for them is in [Z1800](../bugs/Z1800-lagging-rendition-never-sent.md),
+and what happens in a stall in [Z1801](../bugs/Z1801-stalled-input-holds-its-last-segment.md).
 
 ## Sizes that nobody foresaw
 
@@ -150,8 +151,8 @@ real multicast, and seeded fades of 20 ms. The encoder, the relay, all four prog
 - Two misses in 299 are more than the 1.2 that are planned, and the run is too short to tell. An earlier one of 1,199 segments missed 2, 4 and 5.
 - Every picture and every frame of sound that came out was one that went in. A receiver held 17 to 18 MB after ten minutes, as after one.
 - At 20 Mbit/s, sending took 14% of a core, and receiving 10% to 13%.
-- At 200 ms a segment waits 28 ms in the median and 50 at most, against 3 ms at 1,000 ms. That fits the encoder's jitter, which drains by only 4 ms a segment. So the margin of
-  14 ms would not survive a jittery encoder or a slow disk.
+- At 200 ms a segment waits 28 ms in the median and 50 at most, against 3 ms at 1,000 ms. That was taken for the encoder's jitter, but it was
+  [key frames that came late](../bugs/Z1805-live-delay-and-loss-figure.md).
 - An encoder that stood still for 2.4 s cost three segments, and left no delay. The first segment after the stall still went, 2.4 s stale.
 - A first run with 200 ms lost 3 segments of 149 at 35%. Its relay drew fades by when it read a packet, which bunches them on a busy core. It now uses
   the kernel's time of sending. The run was too short to show that this was the cause.
@@ -166,12 +167,21 @@ The worst seat fed three players with no screen or speaker, for the ten minutes,
 
 H.265 with Opus, MPEG-2 with MP2, and H.264 at 29.97 and 60 pictures a second with AC-3 and AAC came out frame for frame, from a live pipe.
 
-Never tried: OBS, Firefox, Safari, FFmpeg 7, a real radio, and a live encoder whose sizes keep needing certificates.
+Never tried: OBS, Firefox, Safari, FFmpeg 7 and a real radio. A [later check](../checks/live.md) has more encoders, and these trials again.
 
 ## What is left
 
 1. Several streams in `send`, which refuses them. Cameras whose key frames are out of phase need a rule.
 2. Several modes in `send`, which refuses them too. An address for each mode would let a network tell them apart.
-3. The last GOP of an input that stalls or is UDP waits for a key frame that may never come.
+3. The sound of a missed segment is lost in the encoder's lumps, so a gap leaves a hole or an overlap of up to 350 ms. Cutting it evenly needs a parser for each codec.
 4. A receiver could read its session again when the file changes. A restart plans again, which a stored hint would spare.
 5. `layers_sent()` of `coding/plan.h` has only tests as users.
+
+## Details that the manual leaves out
+
+- A segment waits for its slowest encoder by up to 2.5 s. It goes when the next key frame begins, when its pipe ends, or after a stall of one and a half segments and at least a second.
+  A rendition whose encoder stops is left out until it is back, and `send` ends once all pipes have. Files are sent at the pace of the air.
+- The lowest rendition goes as long as it fits in the slots at all. A rehearsal's packets all go, whatever their modes, and each run is a new session.
+- A player that falls ten seconds behind loses segments. The HLS playlist has twelve entries, and players keep three behind.
+- An address may have FFmpeg's `pkt_size`, `buffer_size`, `fifo_size`, `overrun_nonfatal` and `reuse`, which have no effect. `--interface` does not apply to `--in`.
+- In `--stats`, segment numbers leave out the time in which nothing was sent, and `send --cluster` gives only `segment` and `packets`. In chunks, `decoded_ms` counts from the start of the filming.

@@ -108,3 +108,10 @@ The host then stays `gone` wherever nobody has a link to it. A segment is `in_do
 
 If the host returns with its disk, `report --cluster` fetches its own account, which takes the place of all this. So a `kept` can become `broken`
 if that shows a crash of which no collector could be told, or an overload that silenced the host and any supervisor.
+
+## Later rules, as of 6444f18c
+
+- Only the collectors are told of a crash. So if they have lost reports of the time at which a host fell silent, its misses are `in_doubt`. A goodbye then counts only if the host
+  was never seen again, up to its next known start or a tower's last roll.
+- A start that fails gets on the roll before it ends. A supervisor that crashes aborts its host and starts again, so that gap is `failed`.
+- A host that is killed together with its supervisor, and then rebooted, looks like a loss of power.

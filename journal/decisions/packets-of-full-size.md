@@ -75,3 +75,10 @@ span, and a budget that differs by a few percent.
 
 A block leaves room for the whole trailer, as a layer of one packet needs it. Sizing by the smallest layer would gain 1.4%, and 6% with
 `coding.sign = "layer"`, which now gains nothing on a carrier. But the library would have to pad every smaller layer that a live encoder hands it.
+
+## Details that the manual leaves out
+
+- The span is the one that the planner expects to need least air time, whatever the budget. Beside `coding.packets` or `layer_packets`, it is the fewest slots with room for video.
+- Independent loss favours short packets, and slow fades long ones. SINR is followed slot by slot. Under `burst_ms` or a chain, fades begin as often as they do for a slot, and last longer.
+- A trace loses a packet with any entry that it may touch, and with at least one for each slot.
+- A packet over an MTU of 1,500 bytes pays for its IP fragments. A block has room for at most 16,384 bytes of video, and the rest of a larger one is padding.

@@ -99,3 +99,16 @@ whole run. Shed segments come off what the promise allows, and for the rest it a
   small layers, near zero loss, and wherever phones lose the same packets;
 - the length of a trace. The risk is never below the chance that a venue which just misses the
   promise would leave a trace as good as this one, and no bitrate is spent far below that.
+
+## Details that the manual leaves out
+
+- `min_budget` is found to the slot with constant sizes, and otherwise to 0.25%. A free choice of modes never raises it. Alternating losses can fall in step with the slots as a trace can,
+  and `plan` then names the next budget that fits. Each change that a refusal offers has been certified.
+- Only slots beyond eight times the need, and beyond 4,096, stay idle. With slots to spare, the planner takes the shortest spread that serves as well.
+- The seed changes a plan only through the layer sizes, and `--phones` leaves a large crowd's plan as it is.
+- The risk is never below the chance that a venue which just misses the promise would have left a trace as good as the one given.
+- With `shed_peaks`, a group keeps its promise if it is present for (1 − `plan_for`) / (1 − `promise`) of the run. The `guard` is 25% at the smallest budget. A part of a match can need more than the whole.
+- A layer gets the fastest rows that do not raise the smallest budget, cost over 0.5% of the bitrate, or noticeably raise the risk.
+- In `--seats`, `layer` is the highest that a seat reaches in `promise` of the segments, and a seat near a layer's edge may fall on either side. `seat` is the line in the group's table,
+  or else the phone. The best seat has the least of a range of losses, and the worst the most.
+- With `mode_trace`, the worst phone gets each mode's worst spot. A `drift_s` far below a segment is slow to plan, and `plan_for` holds as the mean over the drift.

@@ -1,5 +1,7 @@
 # Planning by the law
 
+The two grades of this page have since become [a ladder](grades.md).
+
 ## The problem
 
 At 5ec6ec6 no count told whether XOR rows decode. The planner searched for each layer's rule and decoded sampled paths, which took about 60% of its time.

@@ -72,4 +72,4 @@ missed 62 of 60,000 turns. The video is 1 Mbit/s. Each row is one run.
 
 The aim was within 10%. The missed turns left 299.7 s, which is just too short for a promise of 99%, so the manual says six minutes.
 
-Captures were tried only on files that the tests make, and not on one of tcpdump's or Wireshark's.
+A [later check](../checks/live.md) read tcpdump's captures too. Wireshark's were not tried.

@@ -121,3 +121,11 @@ Renditions must have their cuts at the same times, and no file's times may jump 
 
 Other files are refused, with an `ffmpeg` command for each that needs mending, and with a `--segment-ms` if one fits all.
 A file that was trimmed without encoding keeps its hidden frames, from the key frame before its start.
+
+## Details that the manual leaves out
+
+- `import` decodes each segment alone, and demands the file's own pictures. A transport stream is refused if its continuity counter shows that video was lost.
+  Joined pieces may each count anew, and lost sound does not matter.
+- For AV1 that is turned, or has wide pixels or an uneven rate, `files/presentation.json` keeps that for `watch`. If it has one layer, `explain --dump` gives it as `layer1.bin`.
+- `watch` takes the size of the largest picture, and does not apply `[player]`. Of renditions, `explain --dump` writes only the highest.
+- A simulated phone tries the highest rendition first. If it verifies that one too late, it has none.

@@ -65,3 +65,10 @@ no other node restarts. Each node tells the members and collectors where it is, 
 
 A node or command that starts must find one member or collector where its own `cluster.toml` says. So update the copies before the
 last of those six moves. Adding a host beyond those that `init` made takes new keys, so make the pool as large as it may ever be, and use `--min-hosts`.
+
+## Later rules, as of 6444f18c
+
+- The collectors' logs show two nodes of one name as a move every second. Of two store members of one name, the one that votes stays. The other logs `standing aside`,
+  and takes over if that one falls silent.
+- A host of a pool takes the first five ports that are free after those of the nodes listed at its address.
+- Callers without keys get at most a quarter of a node's open files, and the metrics port holds 64 connections. A node takes each message only from the kinds of node that may send it.

@@ -124,6 +124,8 @@ what sizing had measured. Busy siblings of the virtual cores are the likely caus
 The advice is now three fifths of the limit, or 48% of a core. That costs `--fit` a fifth of its crowd, and the crowds in
 [cohorts.md](cohorts.md) predate it. A crowd at the limit itself still needs a quiet machine.
 
+[Large machines now run fuller](full-machines.md).
+
 ## The rules in detail, as of 0.6.0
 
 ### How `run` sizes a machine
@@ -164,3 +166,10 @@ a byte a slot for each plan. On a cluster, `run` [times each machine](dealing.md
 A small local run is ready 0.7 s after the command, plus planning. It counts down for 1.4 s, and gives its
 verdict 0.2 s after its last packet. On a cluster the countdown to air is at least 2.2 s, so that the feed
 builds its lead at its usual rate.
+
+## Later rules, as of 6444f18c
+
+- A rented core's speed changes with its neighbours. So with `--stand-ins never`, no machine counts as faster than the slowest tenth of those with the same processor.
+- A host that is too slow gets no phones if the others can carry them. Without `--receivers-per-host`, a crowd that does not fit 40 receivers to a host gets about one to a core.
+- `run` also refuses larger tables and traces than a host can read again within two segments, and restarts in the scenario that hosts could not make by then. Each takes a core for about 160 ms.
+- A crowd that fills over a quarter of some machine's room gets up to a second more of head start. It comes out of the lead: blocks open earlier, and the towers send as before.

@@ -1,6 +1,6 @@
 # A sparse code whose odds depend only on a count
 
-This is the code of coding version 4. The times here are a prototype's, and [its decoder](shuffled-decoder.md) has a page of its own.
+This is the code of coding version 4. [Version 5 deals its rows](dealt-rows.md), and its evaluator replaced the one named here. The times here are a prototype's, and [its decoder](shuffled-decoder.md) has a page of its own.
 
 ## The problem
 

@@ -50,3 +50,11 @@ was 80 MB, at 2.9 s more system time. The packets come from the aligned `operato
 the heap for the size plus the alignment, and gives the trimmings back. Small blocks settle in those,
 so the hole that a segment leaves is just too small for the next. Aligning by hand inside an ordinary
 block brought the peak to 62 MB, and 61 MB for 12,000 segments. Towers use the same allocator.
+
+## Details that the manual leaves out
+
+- Losses depend only on the seed, the phone and the time, so a phone meets the same fades under another spread or deadline, or with a further event. Under another budget it keeps
+  its traces and its longer fades.
+- `explain`'s replay equals the recorded outcome, unless that records a fault of the rehearsal: the phone was late, absent or `in_doubt`, or its process failed. A video's `files` must still be in place.
+- `export` orders its rows by segment and then by phone. An unreported outcome has no row, and the status is 2 if there is none or if damage has cost rows.
+- Under a spread, a host may decode before the block's air time is over. That is why `latency_ms`, and not `decode_ms`, should size a deadline.

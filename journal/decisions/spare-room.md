@@ -7,6 +7,8 @@ although their timings had foretold it. With [stand-ins](stand-ins.md), a crowd 
 
 ## The rules
 
+Survivors on separate machines [now count for a tenth less](trusting-a-reading.md) than below, and a lucky timing is capped.
+
 | Question | Chosen | Rejected |
 |---|---|---|
 | Whose timing counts | Each machine's own, where phones can move | [The slowest tenth's](dealing.md#luck-in-a-timing). It deals a machine at that tenth as much as the fastest, so that one is fullest. It stays for `--stand-ins never`. |
@@ -38,3 +40,19 @@ Just after the first run, an overloaded crowd without stand-ins had 498,000 outc
 
 **Equal machines are filled to 81% or more, but these missed 80% by 0.4 to 4 points.** The fastest of them is more than a tenth of the room. The last rows reach 80%, and do not survive. They ran while the machine's
 load varied more, so they overstate what the allowance gains. We kept it, since a crowd that does not outlive the loss is the worse miss. With 50 machines the allowance is only 1%, and **whether that is enough has not been tried.**
+
+## Ten machines of three cores
+
+`bench/crowd-trial --machines 10 --segments 25 --kill 12` divides a quiet machine of 32 vCPUs. The shares are of what `simulate` sustained on the hosts' 30 just before, and a rehearsal carries about 5% less than that.
+Each row is one run, and all were `kept`.
+
+| `--fit` | Phones | Of `simulate`'s | Missed | The dead host's phones that nobody played, in a segment |
+|---|---|---|---|---|
+| As it is, with the worst of three trials | 402,000 | 72% | 4,972 | Not counted |
+| As it is | 458,000 | 73% | 18,957 | None to 10,790 |
+| Forced | 453,719 | 81% | 134 | Not counted |
+| [An allowance of at most 2.5%, and trials three times as long](../patches/spare-room-smaller-allowance.patch) | 453,000 | 66% | 4,760 | None to 2,985 |
+| The same | 455,000 | 78% | 724 | 7,000 to 26,000 |
+
+We had guessed that the timings were noisy. But longer ones spread as widely, from 49,000 to 75,000 phones a machine, so these vCPUs really differ from second to second.
+**So 80% is still missed, and even at 73% the loss was not wholly made up:** [Z1500](../bugs/Z1500-stand-ins-offer-less-than-sizing-counts.md). The smaller allowance would make that worse, and was not kept.

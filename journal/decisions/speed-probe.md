@@ -20,12 +20,14 @@ Only the last row was built.
 | Spinning on every core in each beat | It takes 60 ms to see a share of a tenth, so a quarter of the machine. |
 | **Idle time and the receivers' own, and a *contest* only while that shows rivals** | A slowdown that grows is seen up to a second late. |
 
-A contest spins on every core for 60 ms, at most once a second. Whatever the host's receivers get meanwhile is left out of both sides, so the result does not depend on whether they were busy.
+A contest spins on every core for 60 ms, once a second, and again at once if rivals take a fifth more of the cores. Whatever the host's receivers get meanwhile is left out of both sides, so the result does not depend on whether they were busy.
 
 Hosts that share cores cannot read each other's children. They count all time at lowered priority as theirs, and hold no contest. If all of a run's hosts share one machine, no move could mend a slowdown,
 and the dealer's figure stands with no probing.
 
 ## The speed of a core
+
+This yardstick overrated rented machines, and [real phones have replaced it](trusting-a-reading.md). The figures on this page are from before that.
 
 A *yardstick* of fixed work takes about 18 µs, and the median of five counts. The trial times it between real cohorts on all cores, so that both meet the same neighbours. The mean of the last second counts, up to 1.25 times the trial's speed.
 

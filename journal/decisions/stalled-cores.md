@@ -59,7 +59,7 @@ Only the queue grows: margins, deadlines and turns stay. A brief overload can hi
 | Question | Chosen | Rejected, on paper |
 |---|---|---|
 | Where the second comes from | The feed's lead of 2 s. A whole block used to lie idle for all of it. | Sending earlier, as [a short deadline does](lead.md#the-head-start). Six rules of evidence count from the time of sending, so every lost host would leave a second more in doubt. |
-| A block that is late only for that second | Is not overdue. The crowd still has a frame, which is all that sizing counts on. | Blaming the feed. It will be needed once sizing counts on the backlog. |
+| A block that is late only for that second | Is not overdue. The crowd still has a frame, which is all that sizing counts on. | Blaming the feed. Sizing [now counts on half of the backlog](full-machines.md#the-dearest-stretch). |
 | Who gets it | A crowd that fills over a quarter of some machine's room, and needs a twentieth of a core. `--fit` fills three fifths. | All. By a search, up to 262 of 415 real-time cases time their faults by the opening. And pauses would cost every run some doubt, as below. |
 | How much | All or nothing | A ramp, which would give each run another timetable by the noise of one timing |
 | When a block's clock begins | With its frame, or at its opening if that is earlier | A second before its frame. Rings would grow by a block even for segments of 1 s, and thousands of receivers map each. |

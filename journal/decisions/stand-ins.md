@@ -145,7 +145,7 @@ They still do. These are reasons, and not measurements:
 - **A stand-in is lost within 1.5 s.** It takes its unsent batch with it, as the home did. Only playing every guest twice would help, and that doubles the room.
 - **All collectors have just restarted.** Nobody can decide until one has its links back. It then waits 750 ms after the last new host, or it would take all who have yet to dial for lost.
 - **All collectors lag by 150 or 300 ms each way.** A vouch is then late or dropped, and the wait for lower numbers is shorter than an order's round trip. So all three deal at once, and copies use up the room.
-  That wait could grow with each collector's measured round trip. We left it, since it is one more rule for collectors on another continent than all their hosts.
+  That wait could grow with each collector's measured round trip. It now grows with the quickest one's: see [Z1701](../bugs/Z1701-stand-ins-fail-when-all-collectors-lag.md).
 
 ## On the real links
 
@@ -174,10 +174,17 @@ Each row is one run of 24 to 32 segments, on cores of its own beside other work,
 **The first two rows are kinder than a lost machine.** A killed process closes its links, and so does a scenario's cut, which collectors notice at once. And the faults struck 0.3 s into a frame,
 when the last batch had just left and the open segment had 0.7 s to go. The pause is the row that must wait for silence. The checker's schedules have hosts that vanish.
 The first row was `kept` only for that luck. A host that a scenario holds down beyond `--wait` is never proved gone, and at that time a segment that nobody played stayed unreported.
-The trial now strikes 0.1 s into a frame, and lets the dead return after the last deadline. **It has not been run in that form.** The dead hosts' cores go to the others here, but no host offers more than its first share.
+The trial now strikes 0.1 s into a frame, and lets the dead return after the last deadline. [In that form](../checks/stand-ins-and-verdict.md) it is `kept` too. The dead hosts' cores go to the others here, but no host offers more than its first share.
 
 **The rolling restart first left 17 of 2,900 phones out for three segments.** A host that restarts is too late for two blocks, and had not reported the one before. It claimed its phones again as soon as the last of those
 blocks opened. If their stand-in was restarted just then, nobody took its place, since the home seemed to carry them. Now a host claims nothing until that block's turn is over.
 The simulation could not have shown it, since its hosts have no blocks.
 
 The state machines and their messages needed no change for any of this.
+
+## The rules in detail, as of 6444f18c
+
+- Beats, orders, vouches and previews share the reports' links. A collector needs no operator, store or tower once it has the run's settings.
+- A link that closes, or a goodbye, is noticed at once. A host that has lost the feed stops claiming its phones, and plays on with the blocks that it has.
+- A host that has become too slow first drops its guests, and then offers some of its own seats. It goes on playing those until others have them.
+- A phone that its own host decoded late stays missed, so a silent host that still reads the feed must report or be written off.

@@ -18,3 +18,8 @@ A node's old `ready` means ready for its present run. An idle tower has none, an
 ever. So `status` and the metric ask another question: what would keep this node from any run? A run's own obstacle counts only while it is on air.
 
 `status` orders no trial. A trial has one slot on each node, so a monitor that ran every minute would spoil a `run` that was starting.
+
+## The rules in detail, as of 6444f18c
+
+`stop` first lifts the faults that still hold, and so may `run --replace` once their own `run` has ended. That takes two collectors, and the old run cannot be `kept` afterwards.
+A fault counts only on the word of its node's supervisor, which the collectors store. A run is `incomplete` while the word that a fault lasted until the last deadline is lost or has yet to come.

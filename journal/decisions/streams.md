@@ -78,3 +78,12 @@ that, where constant sizes did. A run of 80 phones with one stream and no event 
 
 - `planned` with `shed_peaks` or a cap. Both are settled over the whole run, and would have to leave out the touched segments.
 - The advice still fixes packets first, since that also serves the events that cannot be planned.
+
+## Details that the manual leaves out
+
+- A mover keeps its place in the range of losses. A group's predicted share counts each segment by the phones that it then has. A visitor who meets only the peaks still gets
+  `plan_for`, but may fare worse than `plan`'s worst phone. Events and moves may name a group, or one of its rows.
+- A phone starts at its own point in each event's trace. The plan keeps `plan_for` over a pass of the trace, and `promise` for a phone that has the worst start in every event.
+  That draws on the margin between the two, so such a plan may need more slots without it.
+- With planned events, `risk` is the highest that a whole run like any one part would have. Under `--freeze`, they are planned for at the file's times and groups.
+- Without `segments`, the run is as long as the shortest table of sizes or set of files.

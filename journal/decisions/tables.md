@@ -261,3 +261,12 @@ Segments must be in order, with none missing. Unless they are numbered, a row of
 summary is refused, and so is an unread column that skips, has several rows for each value, or is a time that does not step by `segment_ms`. Another unit is
 always refused, such as `kB`, `kbps`, `K` or `bandwidth`, in a layer's heading, a title, a comment, or a row or column of units.
 Such a column may belong to a column headed just `bitrate`, `total_bitrate` or `video_bitrate`. A note gives the bitrate that the rows make at the scenario's `segment_ms`.
+
+## Details that the manual leaves out
+
+- Titles, `# comments`, a row of units and any line ending are read. Quotes follow RFC 4180, and headings match in any case. `column = "#2"` is always the second column.
+- In `where`, `"!"` takes the rows with any value. Without `first`, the first number is the lowest received, or 0 if all are below `sent`.
+- `surplus = "late"` mends losses up to two rows back, or within both 5 s and 1,000 packets. `"duplicates"` is safe for either cause.
+- A packet counts as lost if the file shows it to be over half a second late. A queue that grows slowly shows only beside a column of delays, or of the times of sending.
+- Without `sent` or times, an outage hides whole turns of 65,536 packets. Without times or numbers, nothing shows a row that was never written.
+- In ping's recipe, `-S` keeps it sending while its link is down, and the last command prints the true interval because ping may send more slowly than asked.

@@ -28,3 +28,19 @@ A case still runs in a process of its own, since many enter namespaces or change
 | A trial needs the three cores that its runner counted | That was its mean. Pinned to three, `relays_without_slack` and `first_tier` missed 4 and 2 outcomes as eight paused hosts woke together. In the first, the hosts spent 740 ms of CPU on a segment that had 300 ms left. So a trial with two tiers has four cores, and seven with 28 hosts or a deadline of 200 ms. |
 | A test with no clock needs one core | `simulate` takes its threads from the affinity, so its threads would have gone untested. The default is two, but for cases with no clock. |
 | Idle priority makes the emulator free | Its planner tests took 20,800 s in all, where the same machine needs 2,100 for more tests. The longest 33 are no longer emulated, which is a loss. Plans and outcomes are still compared between the two architectures. |
+
+## Declaring cores
+
+| Kind | Declares its cores in |
+|---|---|
+| A C++ test | `tests/scheduler/Schedule.cmake` |
+| A pytest test | `@pytest.mark.needs(cores=4, faults=True)`. Without it, it gets two cores in `make test`. |
+| A schedule, and a planted bug on it | `Schedule.needs` |
+| A case | `@case("ID")`, on one core, or `@fault_case("ID")` in real time, on two. Both take `cores`. |
+
+In `make test`, a test with no clock has one core fewer to itself, and shares a spare one. Those are the tests of `core` and `study`, and those in
+`tests/cli` and `tests/compat` that have no browser and no mark `clock=True`. Cases of 6 cores take turns, and one with `alone=True` has the machine to itself.
+A case that needs root is skipped without it. The planner's audit runs only in part under AddressSanitizer.
+
+The longest tests start first, by the times in `tests/scheduler/seconds.txt`. After adding a long test, run it with
+`LAYERCAST_TEST_USAGE` set to a file's full path, and give that file to `tests/scheduler/note-seconds`.

@@ -32,3 +32,11 @@ The formula's gap came from the first two, so only Wi-Fi tests it. Tables of thr
 - **Wi-Fi's rate is a [shape](packets-of-full-size.md#choosing).** Air time depends on the rate, which breaks the rule of equal slots. But an
   access point has one multicast rate, so each rate is a scenario of one mode. Slots of one length, with smaller frames at lower rates, would
   have paid the preamble and the waiting most where they cost most. The example needs 9.0, 4.8 and 3.6 MHz at 6, 12 and 24 Mbit/s, and gets the last.
+
+## Details that the manual leaves out
+
+- A resource block has 102 data elements in LTE broadcast, and 132 in NR, which sends one layer over the whole band. In 5G Broadcast it has 120, 108, 126 or 102
+  at 1.25, 2.5, 7.5 or 15 kHz. LTE's broadcast subframes are adjacent in each frame.
+- The LTE curves that the thresholds are compared with are OpenAirInterface's for unicast, moved to the broadcast's code rate. ns-3's Wi-Fi curves are two to three times as wide as ours.
+- A Wi-Fi slot holds an IP packet of 1,500 bytes.
+- `coding.sign = "layer"` saves bytes and no slots, because a transport block keeps room for a whole signature, which a layer of one packet needs.

@@ -110,7 +110,27 @@ curve out of a seat that hears one packet in 40,000, which moves its figure by 1
 
 ## What is left
 
-- Three quarters of a plan's time still draw paths, and the loop that does it is within about twice the cost of its products. Fewer paths would take
-  one of the estimators above. Each rival choice of bearers is a whole plan, which is most of the time at 10 Hz.
+- Planning has since got [faster](planning-time.md), with none of the estimators above.
 - The cautious links above. A faster clock for the branches would fit one mode's memory. But all modes meet one process, so that a phone's
   layers fail together, and the sturdiest mode's memory is the safe one. So it would help only a carrier with nothing but high code rates.
+
+## Doppler between subcarriers
+
+Fading within a symbol leaks power from each subcarrier into the others. The model left that out ([Z1300](../bugs/Z1300-doppler-between-subcarriers.md)).
+It is nothing in a stadium, but 5G Broadcast's 1.25 kHz leave one antenna at most 23 dB in a car at 65 Hz, and 12 dB in a train at 250 Hz.
+
+| Option | Verdict |
+|---|---|
+| Refuse a Doppler above a share of the spacing | Not built. What it costs hangs on the seat: at 65 Hz, 0.3 dB of 12 and 1.6 dB of 20. |
+| Follow the leak slot by slot | Not built. It goes with the field's slope, which is independent of its power. A packet spans many subcarriers and subframes, and so meets about the mean. |
+| **Count its mean as noise** | Chosen. It is one function of the seat's SINR, so phones and planner keep their process. |
+
+It takes the bound of Li and Cimini, which is 0.1 dB cautious at a fifth of the spacing. The line of sight has no Doppler shift, and leaks nothing.
+Combining lowers the leak as it does noise, but only as far as the antennas are uncorrelated. That share is reasoned, and was not checked.
+The SINR's headroom used to raise the thresholds, which is no longer the same as lowering the seats. It now lowers them.
+
+## Details that the manual leaves out
+
+- All modes meet the same fades. A cost under a profile moves with beta as it does with the thresholds, and a code with little parity cannot bridge the notches.
+- Every figure under fading is sampled, so a certificate spends about an eighth of the allowed failures on its margin.
+- One plan serves all four profiles of a group that names none, so it can need more than any one of them. The worst phone and the headroom hold under all four.

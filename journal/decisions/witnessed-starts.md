@@ -44,3 +44,9 @@ We first ended the watch once the host was ready. A kill then still hid a hang i
 
 The towers' word could replace the word of failed starts altogether. We kept that, since it is exact for short segments, and works in a signal handler and for a process that can open no socket.
 V411's rule could go too, which would end [V471](../bugs/V471-slow-start-after-a-stop.md). But it also covers a start whose loop turns slowly without ever standing for 0.4 s, and a doubt does less harm than a false `kept`.
+
+## The rules in detail, as of 6444f18c
+
+A host's time to resume counts from its start, or from the end of its last pause or wait for a parent. The longest time before that in which it never sat idle counts too.
+A start that fails tells the next one through its supervisor, or else a file in its directory or in `/dev/shm`. If it cannot write to its directory, it tells the towers too.
+Starts that failed before a reboot cannot be dated. They count as the latest that they can have been, and if the run is over by then, the gap is not `down`.

@@ -212,7 +212,7 @@ class FitCommand : public Command {
           to_text(fit.burst_ms));
     } else if (fit.longest_outage_ms > 0) {
       fmt::print("# Outages last {:.1f} ms on average, and {} ms at most.\n", fit.mean_outage_ms,
-                 to_text(fit.longest_outage_ms));
+                 to_text(std::round(100 * fit.longest_outage_ms) / 100));
     }
     fmt::print("#\n# Of the packets spread over a segment of {} ms, the most that are lost:\n",
                to_text(goal_.segment_ms));

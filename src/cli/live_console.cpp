@@ -8,10 +8,26 @@
 #include "results/export/json.h"
 
 namespace layercast::inline cli {
+namespace {
+
+bool holds_something_else(const Path& stats) {
+  constexpr std::string_view kFirstKey = R"({"segment":)";
+  std::error_code unknown;
+  if (stats.string().starts_with("/dev/") || !std::filesystem::is_regular_file(stats, unknown))
+    return false;
+  std::string head(kFirstKey.size(), 0);
+  head.resize(std::ifstream(stats).read(head.data(), std::ssize(head)).gcount());
+  return !kFirstKey.starts_with(head);
+}
+
+}  // namespace
 
 LiveConsole::LiveConsole(const std::optional<Path>& stats) {
   std::signal(SIGPIPE, SIG_IGN);  // A reader that has gone is then an error of one write.
   if (!stats) return;
+  if (holds_something_else(*stats))
+    throw BadInput(stats->string() +
+                   " holds no statistics, and is left alone: name another --stats");
   stats_.open(*stats, std::ios::app);
   if (!stats_)
     throw BadInput("cannot write " + stats->string() + ": " +

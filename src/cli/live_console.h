@@ -17,7 +17,8 @@ namespace layercast::inline cli {
 
 class LiveConsole {
  public:
-  // Lines are added to `stats`, if there is one. Throws BadInput if it cannot be opened.
+  // Lines are added to `stats`, if there is one. Throws BadInput if it cannot be opened, or
+  // holds something else.
   explicit LiveConsole(const std::optional<Path>& stats);
 
   // Each topic is told at most once in ten seconds.

@@ -9,6 +9,7 @@
 #include "core/channel/radio/propagation.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/probability/run_risk.h"
+#include "core/scenario/chunks.h"
 #include "core/scenario/layer_limit.h"
 #include "results/export/cost_json.h"
 #include "results/verdict/trimming.h"
@@ -79,8 +80,10 @@ std::string leanest_modes_text(const Scenario& scenario, const Assessment& asses
     ++layer;
   }
   if (others.empty() || !assessment.min_budget) return "";
-  return fmt::format("The smallest budget sends {}. For that plan, add --set budget={}.\n",
-                     fmt::join(others, ", "), scenario.stated(*assessment.min_budget));
+  const std::string text = fmt::format("The smallest budget sends {}.", fmt::join(others, ", "));
+  if (scenario.carrier_share(assessment.min_budget) > 1) return text + "\n";
+  return fmt::format("{} For that plan, add --set budget={}.\n", text,
+                     scenario.stated(*assessment.min_budget));
 }
 
 std::string needs_text(const PlanReport& report) {
@@ -142,7 +145,7 @@ std::string obstacle_text(const PlanReport& report) {
       lacks_a_mode |= !is_open_to(scenario, mode, group);
     const std::optional<RadioLink> radio = group.assumed.value_or(group.loss).radio;
     if (!radio) continue;
-    const double has = radio->seats->at(group.coverage) + radio->propagation->gain_db();
+    const double has = radio->propagation->received_db(radio->seats->at(group.coverage));
     const double needs = std::ranges::min(radio->thresholds_db);
     seat = fmt::format(
         "The worst covered seat of {} has {:.1f} dB, and the sturdiest mode "
@@ -252,6 +255,12 @@ void print_sharing(const PlanReport& report, const Sharing& sharing) {
 }
 
 // The video, and how it goes on air.
+std::string room_text(const Scenario& scenario) {
+  std::vector<std::string> each;
+  for (const std::uint32_t bytes : room_for_video(scenario)) each.push_back(with_commas(bytes));
+  return fmt::format("{}", fmt::join(each, " / "));
+}
+
 void print_broadcast(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
   if (report.sharing) {
@@ -268,6 +277,13 @@ void print_broadcast(const PlanReport& report) {
           : fmt::format(
                 "a segment's packets run on so long after its frame, of a deadline of {} ms.",
                 with_commas(scenario.deadline_ms)));
+  if (scenario.video.comes_in_chunks()) {
+    const std::uint32_t early = scenario.timeline().early_slots();
+    fmt::print(
+        "chunk_ms = {}: a segment has {} before that frame, while it is being filmed.\n"
+        "It has room for {} bytes of video, and what it leaves is sent as zeros.\n",
+        scenario.video.chunk_ms, counted(scenario.stated(early), "slot"), room_text(scenario));
+  }
   if (scenario.air)
     fmt::print("On air: {} of the time.\n",
                exact_percent(std::round(scenario.timing().air_share() * 1e4) / 1e4));
@@ -530,9 +546,15 @@ void print_event_plans(const PlanReport& report) {
 
 void print_cap(const PlanReport& report) {
   const Cap cap = report.scenario.stated(*report.cap);
-  fmt::print("\nThe encoder's cap: {} in a segment, at {} for each source packet of {} bytes.\n",
-             counted(cap.slots, "slot"), fmt::join(cap.slots_per_packet, " / "),
-             fmt::join(cap.packet_bytes, " / "));
+  if (report.scenario.video.comes_in_chunks()) {
+    fmt::print("\nThe encoder's cap: {} bytes in a segment.\n", room_text(report.scenario));
+  } else {
+    fmt::print(
+        "\nThe encoder's cap: {} in a segment. By {}, a source packet counts for {} of them, "
+        "and holds {} bytes.\n",
+        counted(cap.slots, "slot"), report.scenario.video.noun(),
+        fmt::join(cap.slots_per_packet, " / "), fmt::join(cap.packet_bytes, " / "));
+  }
   if (report.scenario.video.cap &&
       report.assessment.peak_budget.value_or(~0U) > report.scenario.budget)
     fmt::print(
@@ -562,6 +584,7 @@ void print_plan_text(const PlanReport& report) {
   const Assessment& assessment = report.assessment;
   fmt::print("\n");
   const bool is_frozen = report.scenario.assumption == Assumption::kFrozen;
+  if (report.refused()) fmt::print("All that follows is about what --best-effort would send.\n");
   print_layers(report);
   fmt::print("\n");
   print_broadcast(report);

@@ -110,7 +110,11 @@ class ProbeCommand : public Command {
       throw MachineFailure("another probe sends to " + url.text() + ", so " + out_->string() +
                            " ends here: stop one of the two, and record again");
     }
-    return listener.heard() > 0 ? ExitStatus::kSuccess : ExitStatus::kNotKept;
+    if (listener.heard() > 0) return ExitStatus::kSuccess;
+    announce("Nothing came, so " + out_->string() +
+             " counts as a seat with no signal. Delete it if the probe was not on air, or the "
+             "address or --interface was wrong.");
+    return ExitStatus::kNotKept;
   }
 
   // The record is saved each second, on a worker, so that a slow disk loses no packet.

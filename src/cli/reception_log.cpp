@@ -7,6 +7,14 @@
 #include "core/scenario/wording.h"
 
 namespace layercast::inline cli {
+namespace {
+
+double loss_of(const ReceiveReport& report) {
+  if (report.packets == 0) return 1;
+  return static_cast<double>(report.packets_lost) / (report.packets + report.packets_lost);
+}
+
+}  // namespace
 
 ReceptionLog::ReceptionLog(const LiveSession& session, std::size_t stream, LiveConsole& console)
     : frame_(session.frame),
@@ -42,13 +50,9 @@ bool ReceptionLog::has_played() const {
                      [](std::uint64_t count) { return count > 0; });
 }
 
-double ReceptionLog::loss_of(const ReceiveReport& report) const {
-  return static_cast<double>(frame_.slots - report.packets) / frame_.slots;
-}
-
-// Its first picture also waited for the rest of the segment.
+// Unless it started early, its first picture also waited for the rest of the segment.
 double ReceptionLog::delay_ms(const ReceiveReport& report) const {
-  return in_ms(report.played + from_seconds(frame_.segment_ms / 1000));
+  return in_ms(report.played + from_seconds(frame_.chunk_ms > 0 ? 0 : frame_.segment_ms / 1000));
 }
 
 nlohmann::ordered_json ReceptionLog::stats_of(const ReceiveReport& report) const {

@@ -21,7 +21,6 @@ class ReceptionLog {
   bool has_played() const;
 
  private:
-  double loss_of(const ReceiveReport& report) const;
   double delay_ms(const ReceiveReport& report) const;
   nlohmann::ordered_json stats_of(const ReceiveReport& report) const;
 

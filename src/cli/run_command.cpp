@@ -14,6 +14,7 @@
 #include "cli/scenario_options.h"
 #include "cli/verdict.h"
 #include "cluster/control/deal/dealer.h"
+#include "cluster/control/deal/local_run.h"
 #include "cluster/control/deal/muster.h"
 #include "cluster/control/deal/space.h"
 #include "cluster/control/registry/running_cluster.h"
@@ -21,7 +22,7 @@
 #include "cluster/control/run/kept_runs.h"
 #include "cluster/control/run/rehearsal.h"
 #include "cluster/control/run/state_writer.h"
-#include "cluster/control/sizing/sizing.h"
+#include "cluster/control/sizing/run_limits.h"
 #include "cluster/control/status/readiness.h"
 #include "cluster/layout/loopback.h"
 #include "core/field/kernel.h"
@@ -126,25 +127,25 @@ class RunCommand : public Command {
     }
   }
 
-  ExitStatus run_here(const Scenario& scenario) {
+  ExitStatus run_here(const Scenario& scenario, std::optional<Costs> costs = {}) {
     const Planner planner(scenario, planning_progress());
     if (refuse_small_budget(planner, scenario_.request(), json_))
       return ExitStatus::kBudgetTooSmall;
 
-    const Sizing sizing = size_for(this_machine(), planner, choice_);
+    if (!costs) costs = measure_here(planner, choice_);
+    const Sizing sizing = size_for(this_machine(), planner.scenario(), *costs, choice_);
     if (sizing.phones_that_fit < scenario.phones() && !force_) {
-      return run_here(smaller_crowd(scenario, sizing.phones_that_fit, sizing));
+      const Scenario smaller = smaller_crowd(scenario, sizing);
+      return run_here(smaller,
+                      smaller.packet_bytes == scenario.packet_bytes ? costs : std::nullopt);
     }
     if (!force_) check_disk(scenario, sizing.hosts, out_);
     find_program("etcd");  // Its absence is told before anything is written.
     allow_links_to(kStores + kCollectors + 2 * (kTowers + sizing.hosts));  // For status and time.
     const LoopbackLayout ports(sizing.hosts);
-    RunSettings settings = settings_for(planner, ports.layout(), sizing.receivers_per_host);
-    if (sizing.hosts > 1) settings.sharing.assign(sizing.hosts, sizing.hosts);
-    settings.stand_ins = !sizing.rooms.empty();
-    settings.rooms = sizing.rooms;
-    settings.scenario.extra_head_start = sizing.extra_head_start;
-    RunDirectory run = begin(settings);
+    const std::uint32_t receivers = sizing.receivers_per_host;
+    RunDirectory run =
+        begin(dealt(settings_for(planner, ports.layout(), receivers), sizing, receivers));
     RehearsalOptions options = rehearsal_options();
     options.cpu_split = sizing.cpu_split;
     return show(run, [&] { return rehearse_on_this_machine(run, ports.layout(), options); });
@@ -158,12 +159,11 @@ class RunCommand : public Command {
   }
 
   // It refuses instead, unless the user asked for a crowd that fits.
-  Scenario smaller_crowd(const Scenario& scenario, std::uint32_t phones_that_fit,
-                         const Shortage& refusal, double sure_share = kSureShare) const {
+  Scenario smaller_crowd(const Scenario& scenario, const Dealing& refusal) const {
     // Advice must also hold when all machines are timed again.
-    const double share = fit_ ? sure_share : std::min(sure_share, kSureShare);
+    const double share = fit_ ? refusal.sure_share : std::min(refusal.sure_share, kSureShare);
     const std::uint32_t phones =
-        round_number(phones_that_fit * share, share == kSureShare ? 100 : 1000);
+        round_number(refusal.phones_that_fit * share, share == kSureShare ? 100 : 1000);
     if (phones < scenario.groups.size()) refuse(refusal);
     const std::string problem = fmt::format("this {} cannot carry {} phones: {}", carrier(),
                                             scenario.phones(), refusal.limit);
@@ -226,8 +226,7 @@ class RunCommand : public Command {
       const Dealing dealing =
           deal_phones(draft.scenario, draft.hosts, receivers, machines, choice_.stand_ins);
       if (dealing.phones_that_fit < draft.scenario.phones() && !force_) {
-        planner.emplace(
-            smaller_crowd(draft.scenario, dealing.phones_that_fit, dealing, dealing.sure_share));
+        planner.emplace(smaller_crowd(draft.scenario, dealing));
         if (refuse_small_budget(*planner, scenario_.request(), json_))
           return ExitStatus::kBudgetTooSmall;
         draft = settings_for(*planner, layout, receivers);

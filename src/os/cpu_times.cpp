@@ -27,8 +27,13 @@ std::optional<CpuTimes> cpu_times(std::span<const int> cpus, const Path& root) {
     std::int64_t system = 0;
     std::int64_t idle = 0;
     std::int64_t awaiting_a_disk = 0;
+    std::int64_t interrupts = 0;
+    std::int64_t soft_interrupts = 0;
+    std::int64_t stolen = 0;
     columns >> cpu >> user >> niced >> system >> idle >> awaiting_a_disk;
     if (!columns || !std::ranges::binary_search(cpus, cpu)) continue;
+    columns >> interrupts >> soft_interrupts >> stolen;
+    times.stolen += step * stolen;
     times.idle += step * (idle + awaiting_a_disk);
     times.niced += step * niced;
     ++found;

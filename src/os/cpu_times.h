@@ -17,6 +17,7 @@ struct CpuTimes {
   Duration idle{};
   // To programs of lowered priority, but for the kernel's work for them.
   Duration niced{};
+  Duration stolen{};  // By a hypervisor.
 };
 
 // Of these CPUs together, which are in order. Nothing unless the kernel under `root` tells of all.

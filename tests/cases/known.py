@@ -29,6 +29,7 @@ OPEN = {
     "V365",
     "V132",
     "V28",
+    "Z1702",
 }
 
 # Bugs that were found twice: the later ID, and the first.

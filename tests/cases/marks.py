@@ -84,3 +84,4 @@ def _run(bug):
         raise BugShows(f"{bug} shows:\n{done.stdout}")
     if done.returncode != RIGHT:
         pytest.fail(f"{bug} could not tell:\n{done.stdout}", pytrace=False)
+    print(done.stdout)  # Its figure shows how narrowly it passed.

@@ -96,6 +96,13 @@ def test_a_standard_is_offered_the_least_subframes_and_mhz_that_fit(
     assert "budget =" not in text
 
 
+def test_no_budget_beyond_the_carrier_is_offered(layercast: Program, tmp_path: Path) -> None:
+    file = write_scenario(tmp_path, DRIFT.replace('coding.mode = ["mcs-4", "mcs-14"]', ""))
+    text = layercast("plan", file, "--set", "carrier.subframes=1", status=3).stdout
+    assert "The smallest budget sends layer 1 in" in text
+    assert "budget=" not in text
+
+
 def test_a_refusal_names_the_seat_that_no_mode_reaches(layercast: Program, tmp_path: Path) -> None:
     deaf = ("--set", "group.stands.sinr_db=[-10,20]", "--set", "group.stands.coverage=1")
     text = layercast("plan", write_scenario(tmp_path, SEATS), *deaf, status=3).stdout

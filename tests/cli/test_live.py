@@ -5,6 +5,7 @@ import os
 import random
 import re
 import select
+import shlex
 import shutil
 import signal
 import subprocess
@@ -17,9 +18,15 @@ import pytest
 
 from browser import Browser, await_that
 from program import EXAMPLES, ROOT, Program
-from studio import PICTURES_IN_SEGMENT, Studio, encode, lines_of, pictures, sound
+from studio import PICTURES_IN_SEGMENT, Studio, encode, lines_of, pictures, sound, wait_for
 
 pytestmark = pytest.mark.skipif(not shutil.which("ffmpeg"), reason="needs the package ffmpeg")
+
+ONE_RENDITION = (
+    "--set=video.layer_kbps=[700]",
+    "--set=group.near.target_layer=1",
+    "--set=budget=150",
+)
 
 
 @pytest.fixture
@@ -84,6 +91,40 @@ def test_a_killed_sender_goes_on_with_new_numbers_and_the_same_receiver(
     assert os.stat(f"{studio.session}.state").st_mode & 0o077 == 0
 
 
+@pytest.mark.needs(clock=True)
+def test_a_live_encoders_pictures_go_on_air_before_their_segment_is_whole(
+    studio: Studio, tmp_path: Path
+) -> None:
+    studio.scenario.write_text(IN_CHUNKS)
+    options = "-g", 25, "-tune", "zerolatency", "-maxrate", "300k", "-bufsize", "60k"
+    video = encode(tmp_path / "in.ts", 3, *options)
+    (tmp_path / "none").touch()
+    studio.layercast(*studio.send_words(tmp_path / "none"), status=2)
+    receiver = studio.receive()
+    os.mkfifo(tmp_path / "pipe")
+    sender = studio.start(*studio.send_words(tmp_path / "pipe"))
+    stream = video.read_bytes()
+    with open(tmp_path / "pipe", "wb", buffering=0) as pipe:
+        # The rest comes only once a packet has been heard, and before it no segment is whole.
+        pipe.write(stream[: len(stream) // 5])
+        assert select.select([studio.relay], [], [], 60)[0]
+        pipe.write(stream[len(stream) // 5 :])
+    chance = random.Random(1)
+    studio.pass_on(lambda: sender.poll() is not None, lambda: chance.random() < 0.1)
+    assert [line["rendition"] for line in studio.end(receiver) if line["rendition"]] == [1] * 3
+    assert all(line["keeps_promises"] for line in lines_of(tmp_path / "sent"))
+    assert pictures(tmp_path / "out.ts") == pictures(video)
+    assert sound(tmp_path / "out.ts") == sound(video)
+
+
+IN_CHUNKS = """
+packet_bytes = 500
+budget = 200
+video = { layer_kbps = [500], chunk_ms = 100 }
+group = [{ name = "all", phones = 1000, target_layer = 1, loss = 0.2, burst_ms = 30 }]
+"""
+
+
 def test_a_segment_that_is_too_large_keeps_its_lowest_rendition(
     studio: Studio, tmp_path: Path
 ) -> None:
@@ -107,15 +148,61 @@ def test_a_segment_that_is_too_large_keeps_its_lowest_rendition(
 def test_what_a_live_encoder_gives_at_its_end_is_all_sent_but_a_long_rush_is_not(
     studio: Studio, tmp_path: Path
 ) -> None:
-    one = ("--set=video.layer_kbps=[700]", "--set=group.near.target_layer=1", "--set=budget=150")
     for seconds in 1.6, 8:
         video = encode(tmp_path / f"{seconds}.ts", seconds, "-s", "160x90", "-crf", 40)
         (tmp_path / "sent").unlink(missing_ok=True)
         with subprocess.Popen(["cat", video], stdout=subprocess.PIPE) as rush:
-            told = studio.layercast(*studio.send_words("-"), *one, stdin=rush.stdout).stderr
+            words = [*studio.send_words("-"), *ONE_RENDITION]
+            told = studio.layercast(*words, stdin=rush.stdout).stderr
         sent = lines_of(tmp_path / "sent")
         assert len(sent) + sum(line["skipped"] for line in sent) == seconds * 5
         assert ("-re" in told) == any(line["skipped"] for line in sent) == (seconds == 8)
+
+
+def test_a_stalled_encoder_gives_its_last_segment_and_a_named_pipe_takes_a_new_one(
+    studio: Studio, tmp_path: Path
+) -> None:
+    """Each piece is one segment, and no key frame follows it."""
+    piece = encode(tmp_path / "piece.ts", 0.2, "-s", "160x90", "-crf", 40).read_bytes()
+    low, high = tmp_path / "low", tmp_path / "high"
+    os.mkfifo(low)
+    os.mkfifo(high)
+    sender = studio.start(*studio.send_words(low, high))
+    with low.open("wb", buffering=0) as stalling:
+        for count in 1, 2:
+            stalling.write(piece)
+            high.write_bytes(piece)
+            wait_for(lambda: len(lines_of(tmp_path / "sent")) >= count)
+    assert sender.wait(timeout=120) == 0
+    assert [line["sent"] for line in lines_of(tmp_path / "sent")] == [[1, 2]] * 2
+
+
+@pytest.mark.parametrize(
+    "codec, fault",
+    [
+        ("libx265 -force_key_frames expr:gte(t,n_forced*0.2)", "no key frame"),
+        ("libx265 -g 5", "open GOPs"),
+        ("mpeg2video -bf 2 -g 6", "open GOPs"),
+    ],
+)
+def test_the_cure_for_key_frames_works(
+    studio: Studio, tmp_path: Path, codec: str, fault: str
+) -> None:
+    def told_of(*options: str) -> str:
+        video, source = tmp_path / "video.ts", "testsrc2=64x64:rate=25:d=0.8"
+        words = ["ffmpeg", "-y", "-f", "lavfi", "-i", source, "-c:v", *codec.split(), *options]
+        subprocess.run([*words, video], stdin=subprocess.DEVNULL, capture_output=True, check=True)
+        return studio.start(*studio.send_words(video), *ONE_RENDITION).communicate()[1]
+
+    told = told_of()
+    assert fault in told
+    cure = re.findall(r"give ffmpeg (.*?)(?:, or |\n)", told)[0]
+    told = told_of(*shlex.split(cure))
+    assert "ffmpeg" not in told and "segment" in told
+    # Three times 0.2 is a little more than 0.6, and yet no key frame is late.
+    words = "ffprobe -v error -show_entries frame=key_frame -of json".split()
+    frames = json.loads(subprocess.check_output([*words, tmp_path / "video.ts"]))["frames"]
+    assert [index for index, frame in enumerate(frames) if frame["key_frame"]] == [0, 5, 10, 15]
 
 
 def test_bad_input_is_named_with_its_cure(studio: Studio, tmp_path: Path) -> None:
@@ -137,6 +224,7 @@ def test_bad_input_is_named_with_its_cure(studio: Studio, tmp_path: Path) -> Non
         (["receive", studio.session, "--http", "localhost"], "a port such as 8080"),
         (["receive", studio.session, "--stream", "pit"], "leave --stream out"),
         (["receive", studio.session, "--out", good], "left alone"),
+        (["receive", studio.session, "--stats", good, "--timeout=1"], "another --stats"),
     ]:
         assert cure in studio.layercast(*words, status=2).stderr
     studio.layercast(*studio.send_words(good, sparse), "--set", "budget=30", status=3)
@@ -251,18 +339,29 @@ return widths.has(160) && widths.has(320) && video.webkitAudioDecodedByteCount >
   video.getVideoPlaybackQuality().totalVideoFrames > 75 &&
   video.buffered.length === 1 && video.buffered.end(0) - video.buffered.start(0) > 4;
 """
+SKIPPED_AT_THE_START = """
+const video = document.querySelector("video");
+return video.played.start(0) - video.buffered.start(0);
+"""
 
 
 @pytest.mark.needs(clock=True)
 @pytest.mark.parametrize(
-    "before", ["", "delete window.MediaSource"], ids=["as-built", "own-player"]
+    "before, muxdelay",
+    [("", 1.2), ("delete window.MediaSource", 0.7)],
+    ids=["as-built", "own-player"],
 )
 def test_a_browser_plays_the_page_through_changes_of_quality(
-    studio: Studio, browser: Browser, tmp_path: Path, before: str
+    studio: Studio, browser: Browser, tmp_path: Path, before: str, muxdelay: float
 ) -> None:
-    """The video outlasts the test, which ends as soon as the browser has shown enough of it."""
-    low = encode(tmp_path / "low.ts", 40, "-s", "160x90", "-maxrate", "80k", "-bufsize", "8k")
-    high = encode(tmp_path / "high.ts", 40, "-an", "-maxrate", "400k", "-bufsize", "40k")
+    """The video outlasts the test, which ends as soon as the browser has shown enough of it.
+
+    FFmpeg holds sound back for half of `muxdelay`, so the pictures begin after the playlist says.
+    """
+    small = ("-s", "160x90", "-maxrate", "80k", "-bufsize", "8k")
+    low = encode(tmp_path / "low.ts", 40, *small, "-muxdelay", muxdelay)
+    large = ("-an", "-maxrate", "400k", "-bufsize", "40k")
+    high = encode(tmp_path / "high.ts", 40, *large, "-muxdelay", muxdelay)
     studio.open_session()
     receiver = studio.receive("--http", 0)
     assert receiver.stderr
@@ -281,6 +380,7 @@ def test_a_browser_plays_the_page_through_changes_of_quality(
     with studio.relaying(lambda: next(heard) // 360 % 2 == 1 and chance.random() < 0.3):
         await_that(lambda: browser.run(PLAYED) or sender.poll() is not None)
         assert browser.run(PLAYED)
+    assert browser.run(SKIPPED_AT_THE_START) < 1
     assert "in rendition 2" in browser.text("p")
     browser.assert_sound()
 

@@ -101,9 +101,12 @@ def test_a_later_attempt_does_not_replace_a_richer_plan(layercast: Program, tmp_
 
 
 def test_no_packet_goes_to_a_margin_that_the_certificate_does_not_need(layercast: Program) -> None:
-    plan = layercast.json("plan", EXAMPLES / "tight-cell.toml", "--set", "budget=760", *OWN_FRAME)
-    assert plan["mean_kbps"] > 3312
-    assert all(group["worst_success"] >= 0.995 for group in plan["groups"])
+    dense = ("--set", "budget=760", "--set", "coding.scheme=systematic", *OWN_FRAME)
+    plan = layercast.json("plan", EXAMPLES / "tight-cell.toml", *dense)
+    assert plan["mean_kbps"] > 3316
+    shuffled = layercast.json("plan", EXAMPLES / "tight-cell.toml", *dense[:2], *OWN_FRAME)
+    assert shuffled["mean_kbps"] > max(3305, 0.995 * plan["mean_kbps"])
+    assert all(group["worst_success"] >= 0.995 for group in plan["groups"] + shuffled["groups"])
 
 
 def test_a_mild_trace_keeps_a_strict_promise_but_claims_no_low_risk(

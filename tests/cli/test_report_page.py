@@ -231,6 +231,16 @@ def test_each_trouble_of_the_machines_is_a_finding_with_its_own_faults(
     ]
 
 
+def test_a_command_in_a_note_names_the_runs_directory(reader: Reader, browser: Browser) -> None:
+    reader.simulated(SMALL_CELL)
+    note = "Unreported: 9. `layercast report DIR --write-off HOST` counts them."
+    browser.run("showReport(arguments[0])", browser.data() | {"notes": [note]})
+    browser.assert_sound()
+    assert "DIR" not in browser.text("header") and "`" not in browser.text("header")
+    assert f"{reader.run}" in browser.text("header .quiet code")
+    assert " --write-off HOST counts them." in browser.text("header")
+
+
 def test_ten_times_the_faults_make_at_most_ten_times_the_page(
     layercast: Program, browser: Browser, tmp_path: Path
 ) -> None:

@@ -9,7 +9,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     ensure(parse_probe_datagram(probe_datagram(*packet, size)) == packet);
   try {
     std::vector<std::string> notes;
-    const RecordedFile file{"fuzz", as_text({data, size})};
+    const RecordedFile file{"fuzz", {as_text({data, size})}};
     ensure(!read_recordings({&file, 1}, notes).lost.front().empty());
   } catch (const BadInput&) {
     return 0;

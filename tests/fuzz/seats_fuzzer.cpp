@@ -2,7 +2,7 @@
 
 #include "core/base/bytes.h"
 #include "core/base/error.h"
-#include "core/scenario/tables/seats.h"
+#include "core/scenario/tables/table.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace layercast;

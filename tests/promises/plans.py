@@ -13,7 +13,7 @@ RUN_BYTES = slice(12, 20)
 COUNT = struct.Struct("<I")
 # The items of the lists that follow: a layer's mode, a slot, a layer's length and checksum, a
 # group's share, and a mode's payload.
-LISTS = [struct.Struct(item) for item in ("<27xB6x", "<x", "<I16s", "<8x", "<I")]
+LISTS = [struct.Struct(item) for item in ("<27xB5x", "<x", "<I16s", "<8x", "<I")]
 TRAILING_CHECKSUM_BYTES = 8
 
 
@@ -53,7 +53,8 @@ def _without_its_run(stored: bytes) -> tuple[bytes, list[bytes]]:
     for layer, ((mode,), (length, stated)) in enumerate(zip(modes, contents, strict=True), 1):
         checksum = int.from_bytes(stated, "little")
         trailers.append(trailer_of(checksum, length))
-        unmasked = checksum ^ mask(run, segment, layer, length, payload_of_mode[mode])
+        # A plan that is made before its video exists has none.
+        unmasked = checksum and checksum ^ mask(run, segment, layer, length, payload_of_mode[mode])
         end += COUNT.size + CHECKSUM_BYTES
         bare[end - CHECKSUM_BYTES : end] = unmasked.to_bytes(CHECKSUM_BYTES, "little")
     del bare[RUN_BYTES]

@@ -1,11 +1,13 @@
 """Reads what `run` or `simulate` left in its --out, and a collector's disk."""
 
 import contextlib
+import functools
 import json
 import math
 import shutil
 import sqlite3
 import tempfile
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -21,6 +23,7 @@ from promises.schema import message
 CAUSES = 7
 STORED_LAYERS = 17
 # A report begins with a checksum, a format, and whether the rest is compressed.
+FIRST_MARK = 0xC0000000
 ENVELOPE_BYTES = 10
 # Of 2 to the power of 32.
 GOLDEN_SECTION = 0x9E3779B9
@@ -47,8 +50,12 @@ class Settings:
         self.seed: int = scenario["seed"]
         self.segments: int = scenario["segments"]
         self.segment_s: float = scenario["segment_ms"] / 1000
-        self.deadline_s: float = scenario["deadline_ms"] / 1000
-        self.spread_s: float = scenario.get("spread_ms", 0) / 1000
+        video = scenario.get("stream", [scenario.get("video", {})])[0]
+        self.chunk_ms: int = video.get("chunk_ms", 0)
+        # A segment that comes in chunks is filmed during its own frame.
+        filming_s = self.segment_s if self.chunk_ms else 0
+        self.deadline_s: float = filming_s + scenario["deadline_ms"] / 1000
+        self.spread_s: float = filming_s + scenario.get("spread_ms", 0) / 1000
         self.margin_s = self.deadline_s - self.spread_s
         # Phones take turns for a whole frame, so under a short deadline all comes this much sooner.
         self.head_start_s = max(0.0, self.segment_s - self.deadline_s)
@@ -93,7 +100,9 @@ class Settings:
         if host >= self.hosts or (receiver or 0) >= self.receivers_per_host:
             return slice(0)
         if self._cards:
-            seats = np.flatnonzero(self.hosts_of(np.arange(self.phones)) == host)
+            rounds = np.arange(sum(self._cards[:host]), self.phones, sum(self._cards))
+            dealt = np.add.outer(rounds, np.arange(self._cards[host])).ravel()
+            seats = dealt[dealt < self.phones]
             return seats if receiver is None else seats[receiver :: self.receivers_per_host]
         if receiver is None:
             return slice(host, None, self.hosts)
@@ -101,7 +110,8 @@ class Settings:
 
     def guests_of(self, home: int, places: NDArray[np.int64]) -> NDArray[np.int64]:
         """The phones at those places of their home's order of handing over."""
-        phones = np.arange(self.phones)[self.phones_of(home)]
+        own = self.phones_of(home)
+        phones = np.arange(*own.indices(self.phones)) if isinstance(own, slice) else own
         return phones[seats_at(places, len(phones))]
 
     def source_file(self, segment: int, layer: int) -> Path | None:
@@ -132,6 +142,13 @@ def _layers_and_causes(stored: bytes) -> tuple[NDArray[np.int64], NDArray[np.int
     is_early = codes < CAUSES * STORED_LAYERS
     layers = np.where(is_early, codes // CAUSES, codes % STORED_LAYERS)
     return layers, np.where(is_early, codes % CAUSES, codes // STORED_LAYERS)
+
+
+def _opened(name: str, report: bytes) -> Any:
+    content = report[ENVELOPE_BYTES:]
+    if report[ENVELOPE_BYTES - 1]:
+        content = zstandard.ZstdDecompressor().decompress(content)
+    return message(name).FromString(content)
 
 
 @dataclass(frozen=True)
@@ -174,14 +191,18 @@ class Batch:
     unplayed: NDArray[np.bool_] | bool = False
     # Its host says that it was away while slots were on their way.
     claims_an_excuse: bool = False
+    # Or that it may have been cut off together with the collectors that it still heard.
+    claims_a_zone: bool = False
+    # When it was sealed, no other clock had confirmed that it was on time.
+    unconfirmed: bool = False
     guests: tuple[Guests, ...] = ()
 
     @staticmethod
     def unseal(host: int, incarnation: int, report: bytes) -> "Batch":
-        content = report[ENVELOPE_BYTES:]
-        if report[ENVELOPE_BYTES - 1]:
-            content = zstandard.ZstdDecompressor().decompress(content)
-        sealed = message("SealedBatch").FromString(content)
+        return Batch.of(host, incarnation, _opened("SealedBatch", report))
+
+    @staticmethod
+    def of(host: int, incarnation: int, sealed: Any) -> "Batch":
         layers, causes = _layers_and_causes(sealed.outcomes)
         absent = np.frombuffer(sealed.absences or bytes(len(layers)), np.uint8) != 0
         lacked_slots = bool(sealed.missing_slots.runs)
@@ -193,7 +214,9 @@ class Batch:
         guests = tuple(map(Guests.unseal, sealed.guests))
         seats = causes, crashed, unplayed
         own = Batch(host, incarnation, layers, absent, plans, lacked_slots, *flags, *seats)
-        return replace(own, claims_an_excuse=bool(sealed.excuse), guests=guests)
+        excuse, zone = bool(sealed.excuse), bool(sealed.silent_collectors)
+        own = replace(own, claims_an_excuse=excuse, claims_a_zone=zone, guests=guests)
+        return replace(own, unconfirmed=sealed.HasField("unconfirmed"))
 
 
 def _unsigned(number: int) -> int:
@@ -216,13 +239,44 @@ class RunDirectory:
         return self._plans.execute(query, [segment]).fetchone() is not None
 
     def batches(self, segment: int) -> list[Batch]:
+        return [Batch.unseal(*report) for report in self._reports(segment)]
+
+    def previews(self, segment: int) -> list[Batch]:
+        """Those that were not withdrawn, and have neither a batch nor a draft.
+
+        A draft's key has the complement of the incarnation.
+        """
+        sealed = {(host, incarnation) for host, incarnation, _ in self._reports(segment)}
+        return [
+            Batch.of(host, mark.of, mark.preview)
+            for host, writer, mark in self._marks(segment, segment)
+            if mark.HasField("preview")
+            and (host, writer, segment) not in self._taken_back
+            and sealed.isdisjoint({(host, mark.of), (host, _unsigned(~mark.of))})
+        ]
+
+    @functools.cached_property
+    def _taken_back(self) -> set[tuple[int, int, int]]:
+        """Each host, writer and segment whose clock, by a later mark, had stood still."""
+        return {
+            (host, mark.of, segment)
+            for host, _, mark in self._marks(0, FIRST_MARK)
+            for segment in range(mark.frozen_begin, min(mark.frozen_end, self.settings.segments))
+        }
+
+    def _marks(self, first: int, last: int) -> Iterator[tuple[int, int, Any]]:
+        for host, writer, report in self._reports(FIRST_MARK + first, FIRST_MARK + last):
+            yield host, writer, _opened("SealedIncarnation", report).mark
+
+    def _reports(self, first: int, last: int | None = None) -> list[tuple[int, int, bytes]]:
+        """Those of hosts, each with its host and incarnation."""
         rows = self._outcomes.execute(
             "SELECT host, incarnation, bytes FROM runs CROSS JOIN reports "
             "ON reports.run = runs.number CROSS JOIN writers ON writers.number = writer "
-            "WHERE segment = ? AND host < ?",
-            [segment, FIRST_TOWER_WRITER],
+            "WHERE segment BETWEEN ? AND ? AND host < ?",
+            [first, last or first, FIRST_TOWER_WRITER],
         )
-        return [Batch.unseal(host, _unsigned(start), report) for host, start, report in rows]
+        return [(host, _unsigned(start), report) for host, start, report in rows]
 
 
 def reports_on_disk(data: Path) -> list[list[int]]:

@@ -38,26 +38,25 @@ pytestmark = pytest.mark.needs(cores=1)
 
 RUN = 7
 PHONES = 8
-SETTINGS = Settings(
-    json.dumps(
-        {
-            "id": RUN,
-            "hosts": 2,
-            "receivers_per_host": 2,
-            "scenario": {
-                "seed": 1,
-                "segments": 40,
-                "segment_ms": 1000,
-                "deadline_ms": 1000,
-                "budget": 100,
-                "promise": 0.99,
-                "plan_ahead": 6,
-                "video": {},
-                "group": [{"name": "all", "phones": PHONES, "target_layer": 1, "coverage": 1}],
-            },
-        }
-    )
+RUN_JSON = json.dumps(
+    {
+        "id": RUN,
+        "hosts": 2,
+        "receivers_per_host": 2,
+        "scenario": {
+            "seed": 1,
+            "segments": 40,
+            "segment_ms": 1000,
+            "deadline_ms": 1000,
+            "budget": 100,
+            "promise": 0.99,
+            "plan_ahead": 6,
+            "video": {},
+            "group": [{"name": "all", "phones": PHONES, "target_layer": 1, "coverage": 1}],
+        },
+    }
 )
+SETTINGS = Settings(RUN_JSON)
 MISSED = 0, Cause.MISSED, Absence.PRESENT
 DOWN = 0, Cause.MISSED, Absence.DOWN
 # It plays phones 2 and 6.

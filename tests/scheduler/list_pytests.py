@@ -38,7 +38,7 @@ class Lister:
         self.commands: dict[str, str] = {}
         self._clocked: set[str] = set()
         environment = f"LAYERCAST={build / 'layercast'}", f"LAYERCAST_BUILD={build}"
-        pytest_ = HERE / "in-own-folder", sys.executable, "-m", "pytest", "-q", "-rsx"
+        pytest_ = HERE / "in-own-folder", sys.executable, "-m", "pytest", "-q", "-rsxP"
         self._start = HERE / "on-own-cores", "env", f"--chdir={ROOT}", *environment, *pytest_
 
     def pytest_itemcollected(self, item: pytest.Function) -> None:

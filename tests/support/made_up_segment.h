@@ -16,7 +16,7 @@ inline Bytes random_bytes(std::size_t size, std::uint64_t seed) {
   return bytes;
 }
 
-// As a wish, it stands for the shuffled code of the layer's own counts.
+// As a wish, it stands for the shuffled code of the layer's own counts and the plan's version.
 inline constexpr LayerCode kAnyShuffled = ShuffledCode();
 
 struct LayerWish {
@@ -46,11 +46,21 @@ struct MadeUpSegment {
       layers.push_back(random_bytes(wish.bytes, plan.seed + layers.size()));
       LayerAllocation layer{0, wish.packets, wish.code, wish.mode};
       layer.source_packets = divide_up(wish.bytes, plan.packet_bytes_of(layer));
-      if (wish.code == kAnyShuffled) layer.code = shuffled_code(layer.source_packets, wish.packets);
+      if (wish.code == kAnyShuffled) any_shuffled.push_back(layers.size() - 1);
       if (is_retired(wish.code)) plan.coding_version = 4;
       plan.allocation.layers.push_back(layer);
       std::vector<std::uint8_t>& schedule = plan.allocation.schedule;
       schedule.insert(schedule.end(), wish.packets, layers.size());
+    }
+    fit_version();
+  }
+
+  void fit_version() {
+    for (const std::size_t index : any_shuffled) {
+      LayerAllocation& layer = plan.allocation.layers[index];
+      const std::optional<DrawnCode> drawn = DrawnCode::of({layer.source_packets, layer.packets});
+      layer.code = shuffled_code(layer.source_packets, layer.packets);
+      if (plan.coding_version < kCodingVersion) layer.code = drawn ? *drawn : LayerCode();
     }
     plan.contents = contents_of(plan, layers);
   }
@@ -59,7 +69,7 @@ struct MadeUpSegment {
   MadeUpSegment in_version(std::uint32_t version) const {
     MadeUpSegment earlier = *this;
     earlier.plan.coding_version = version;
-    earlier.plan.contents = contents_of(earlier.plan, layers);
+    earlier.fit_version();
     return earlier;
   }
 
@@ -72,6 +82,7 @@ struct MadeUpSegment {
 
   Plan plan;
   std::vector<Bytes> layers;
+  std::vector<std::size_t> any_shuffled;
 };
 
 }  // namespace layercast

@@ -9,7 +9,9 @@
 function startPlaying(video, failed) {
   const playlist = "live.m3u8";
   if (typeof Hls === "function" && Hls.isSupported()) {
-    const hls = new Hls({ enableWorker: false, backBufferLength: 30 });
+    // The playlist's times begin with the sound, which lags. hls.js would wait there for pictures.
+    const start = { startOnSegmentBoundary: true };
+    const hls = new Hls({ enableWorker: false, backBufferLength: 30, ...start });
     hls.on(Hls.Events.ERROR, (_, { fatal }) => {
       if (!fatal) return;
       hls.destroy();

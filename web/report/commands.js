@@ -30,3 +30,11 @@ function shellWord(word) {
 function commandOnRun(name, ...options) {
   return code(["layercast", name, shellWord(runDirectory ?? "DIR"), ...options].join(" "));
 }
+
+/** @param {string} note Of the verdict. Its commands stand in backquotes, with DIR for the run. */
+function noteParts(note) {
+  return note.split(/`(layercast \w+ DIR [\w -]+)`/).map((part, at) => {
+    const [, name, , ...options] = part.split(" ");
+    return at % 2 === 0 ? part : commandOnRun(name, ...options);
+  });
+}

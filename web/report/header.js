@@ -216,5 +216,5 @@ function reportHeader(report) {
       [term("delay", "Viewer's delay"), duration(report.delay_ms / 1000)],
     ]),
     ...bearerParts(report),
-    ...(report.live ? [] : report.notes.map((note) => element("p.quiet", note))));
+    ...(report.live ? [] : report.notes.map((note) => element("p.quiet", ...noteParts(note)))));
 }

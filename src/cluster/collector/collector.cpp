@@ -225,7 +225,8 @@ class Collector final : public Role {
   bool caught_up_ = false;
   Catalogue catalogue_{context_, retention_,
                        [this] { return status().ready ? &archive_.held() : nullptr; }};
-  Dispatch dispatch_{context_, catalogue_, [this](const MessageToHost& one) { send_to_host(one); }};
+  Dispatch dispatch_{context_, catalogue_, archive_,
+                     [this](const MessageToHost& one) { send_to_host(one); }};
   std::vector<std::unique_ptr<Taker>> peers_;
   std::multimap<std::uint32_t, std::unique_ptr<Taker>> writers_;
   std::vector<std::unique_ptr<Taker>> supervisors_;

@@ -15,9 +15,11 @@ constexpr Duration kRunKept = std::chrono::minutes(1);
 
 }  // namespace
 
-Dispatch::Dispatch(const NodeContext& context, const Catalogue& catalogue, Send send)
+Dispatch::Dispatch(const NodeContext& context, const Catalogue& catalogue, Archive& archive,
+                   Send send)
     : collector_(context.self.index),
       catalogue_(catalogue),
+      archive_(archive),
       send_(std::move(send)),
       orders_(context.metrics.counter("collector_stand_in_orders_total",
                                       "Orders that change which phones a host plays")),
@@ -25,12 +27,17 @@ Dispatch::Dispatch(const NodeContext& context, const Catalogue& catalogue, Send 
       reviews_(context.loop.every(StandInRules().review, [this] { review(); })) {}
 
 void Dispatch::hear(std::uint32_t host, StandInMessage message) {
+  const Instant now = BootClock::now();
+  if (auto* preview = std::get_if<BatchPreview>(&message)) {
+    return previews_.put(host, std::move(*preview), now);
+  }
+  if (const auto* beat = std::get_if<HostBeat>(&message)) previews_.hear(host, *beat, now);
   const RunId id = std::visit([](const auto& one) { return one.run; }, message);
   const auto found = runs_.find(id);
   if (found == runs_.end()) return read_settings(id);
   Run& run = *found->second;
-  run.heard_at = BootClock::now();
-  if (run.decider) run.decider->hear(host, std::move(message), run.heard_at);
+  run.heard_at = now;
+  if (run.decider) run.decider->hear(host, std::move(message), now);
 }
 
 void Dispatch::lose(std::uint32_t host) {
@@ -67,6 +74,10 @@ void Dispatch::review() {
       if (std::holds_alternative<GuestOrder>(one.message)) orders_.Increment();
       send_(one);
     }
+  }
+  // One that the disk will not take is lost, like one that never came.
+  if (std::vector<Report> previews = previews_.take_those_of_the_silent(now); !previews.empty()) {
+    archive_.add(std::move(previews), [](const Receipt&) {});
   }
 }
 

@@ -1,5 +1,6 @@
 // Runs a collector's Decider for each run whose hosts beat. A host that has not heard of a later
-// run thus disturbs nobody, and no rule need say which run is on air.
+// run thus disturbs nobody, and no rule need say which run is on air. It also stores the previews
+// of hosts that fall silent.
 #pragma once
 
 #include <cstdint>
@@ -8,7 +9,9 @@
 #include <memory>
 #include <optional>
 
+#include "cluster/collector/archive.h"
 #include "cluster/collector/catalogue.h"
+#include "cluster/collector/preview_shelf.h"
 #include "cluster/standins/decider.h"
 
 namespace layercast::inline collector {
@@ -18,7 +21,7 @@ class Dispatch {
   // Drops the message if the host has no link.
   using Send = std::function<void(const MessageToHost&)>;
 
-  Dispatch(const NodeContext& context, const Catalogue& catalogue, Send send);
+  Dispatch(const NodeContext& context, const Catalogue& catalogue, Archive& archive, Send send);
 
   // As the Decider's. Until it has read a run's settings, it drops that run's messages.
   void hear(std::uint32_t host, StandInMessage message);
@@ -36,6 +39,8 @@ class Dispatch {
 
   const std::uint32_t collector_;
   const Catalogue& catalogue_;
+  Archive& archive_;
+  PreviewShelf previews_{archive_.held()};
   const Send send_;
   Counter& orders_;
   std::map<RunId, std::shared_ptr<Run>> runs_;

@@ -9,6 +9,7 @@
 
 #include "os/random_id.h"
 #include "results/evidence/gaps.h"
+#include "results/evidence/previews.h"
 
 namespace layercast::inline collector {
 namespace {
@@ -297,6 +298,22 @@ void Reporter::save_draft(Batch draft) {
   progress_.write(*lineage_.progress());
 }
 
+void Reporter::send_preview(Batch preview) {
+  fill_in(preview);
+  for (std::size_t i = 0; i < collectors_.size(); ++i) {
+    Giver& collector = *collectors_[(writer_ + preview.segment + i) % collectors_.size()];
+    if (!collector.is_open()) continue;
+    const std::string sealed = seal_preview(preview).bytes;
+    return collector.send_stand_in(
+        BatchPreview{run_, incarnation_, preview.segment, {sealed.begin(), sealed.end()}});
+  }
+}
+
+void Reporter::withdraw_previews(Range segments) {
+  const Incarnation::Mark mark = withdrawal_of_previews(incarnation_, segments);
+  submit(Incarnation{.run = run_, .host = writer_, .mark = mark});
+}
+
 void Reporter::report(SendRecord record) {
   record.run = run_;
   record.writer = writer_;
@@ -340,10 +357,7 @@ AnswerTimes Reporter::connected_at() const {
 }
 
 void Reporter::send_stand_in(const StandInMessage& message) {
-  const auto* vouch = std::get_if<Vouch>(&message);
-  for (std::size_t i = 0; i < collectors_.size(); ++i) {
-    if (vouch == nullptr || vouch->collector != i) collectors_[i]->send_stand_in(message);
-  }
+  for (const std::unique_ptr<Giver>& collector : collectors_) collector->send_stand_in(message);
 }
 
 void Reporter::listen() {

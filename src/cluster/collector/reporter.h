@@ -117,6 +117,9 @@ class Reporter {
   void report(Batch batch);
   // Fills in the same, and keeps it on disk until its batch is: see drafts.h.
   void save_draft(Batch draft);
+  // Fills in the same, and sends it to one collector within reach: see previews.h.
+  void send_preview(Batch preview);
+  void withdraw_previews(Range segments);
   // As report(), for a tower.
   void report(SendRecord record);
 
@@ -127,7 +130,9 @@ class Reporter {
   // Their Link::connected_at().
   AnswerTimes connected_at() const;
 
-  // To each collector within reach. A vouch does not go back to the one that made it.
+  // The one that has begun.
+  IncarnationId incarnation() const { return incarnation_; }
+  // To each collector within reach.
   void send_stand_in(const StandInMessage& message);
   // In place of the last. While it is empty, such messages are dropped.
   void on_stand_in(StandInHandler handler) { stand_in_handler_ = std::move(handler); }

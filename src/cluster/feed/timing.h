@@ -17,6 +17,10 @@ inline constexpr Duration kBeat = std::chrono::milliseconds(100);
 // It outlasts one retransmission by TCP.
 inline constexpr Duration kSilence = 4 * kBeat;
 
+// For this long at most, a host that has just started puts finding the feed and starting its
+// receivers before all else. See journal/bugs/Z2100-*.md.
+inline constexpr Duration kTimeToResume = 4 * kBeat;
+
 // How long a spare relay gets to prove of use.
 inline constexpr Duration kSpareTrial = std::chrono::seconds(1);
 

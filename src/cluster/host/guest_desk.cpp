@@ -34,9 +34,9 @@ void GuestDesk::hear(const StandInMessage& message, Instant now) {
   if (const auto* order = std::get_if<GuestOrder>(&message)) {
     if (stand_in_.obey(*order, now)) publish(now);
   } else if (const auto* vouch = std::get_if<Vouch>(&message)) {
-    if (stand_in_.passes_on(*vouch, now)) handlers_.send(message);
+    handlers_.send(vouch->received_at(now));
   } else {
-    throw BadInput("a collector sent a host's beat");
+    throw BadInput("a collector sent what only a host may");
   }
 }
 

@@ -11,6 +11,7 @@
 #include <system_error>
 #include <utility>
 
+#include "cluster/collector/messages.h"
 #include "cluster/collector/reporter.h"
 #include "cluster/collector/roll_call.h"
 #include "cluster/evidence/feed_failures.h"
@@ -25,7 +26,6 @@
 #include "core/base/error.h"
 #include "os/fatal_signals.h"
 #include "os/machine.h"
-#include "os/random_id.h"
 #include "results/evidence/lost_hosts.h"
 
 namespace layercast::inline host {
@@ -59,6 +59,7 @@ class Host final : public Role {
         start_(start),
         watch_({.heard = [this] { return heard(); }, .ask_collectors = [this] { ask(); }},
                start.at),
+        collectors_wait_(context.network.put_off(kGiveService)),
         reporter_(context),
         crash_([this] { reporter_.note_failure(); }),
         feed_(context, {.run_began = [this](const RunSettings& settings) { set_up(settings); },
@@ -96,6 +97,7 @@ class Host final : public Role {
 
   void leave() override {
     is_leaving_ = true;
+    collectors_wait_.reset();
     retry_.reset();
     if (!run_ || !run_->has_begun() || run_->is_over()) return say_goodbye();
     tend_the_desk();
@@ -227,6 +229,9 @@ class Host final : public Role {
   }
 
   void look() {
+    if ((run_ && run_->is_ready()) || BootClock::now() > start_.at + kTimeToResume) {
+      collectors_wait_.reset();
+    }
     reporter_.listen();
     confirm_earlier_runs();
     if (feed_.clock() && origin(BootClock::now()) < first_try() && !has_undated_failures()) {
@@ -346,7 +351,7 @@ class Host final : public Role {
   void open_the_desk(bool is_able, Instant now) {
     const std::uint32_t host = context_.self.index;
     probe_.emplace(run_->settings(), host);
-    desk_.emplace(homes_of(run_->settings()), host, random_id(),
+    desk_.emplace(homes_of(run_->settings()), host, reporter_.incarnation(),
                   GuestDesk::Handlers{.send = std::bind_front(&Reporter::send_stand_in, &reporter_),
                                       .seat = std::bind_front(&HostRun::seat, &*run_)},
                   GuestDesk::Means{probe_->phones(), run_->most_guests()}, is_able, now);
@@ -411,6 +416,8 @@ class Host final : public Role {
                   add_links(draft, sent_from, times);
                   reporter_.save_draft(std::move(draft));
                 },
+            .previews = {.send = std::bind_front(&Reporter::send_preview, &reporter_),
+                         .withdraw = std::bind_front(&Reporter::withdraw_previews, &reporter_)},
             .froze = [this](Range segments) { reporter_.mark_frozen(segments); },
             .sealed_ahead = std::bind_front(&Reporter::mark_sealed_ahead, &reporter_),
             .readings = [this] { return feed_.readings(); },
@@ -432,6 +439,7 @@ class Host final : public Role {
   std::list<std::pair<RunId, Timeliness>> earlier_runs_;
   Subscription retry_;
   ContactWatch watch_;
+  Subscription collectors_wait_;  // Their handshakes would hold up the feed and the receivers.
   Reporter reporter_;
   OnFatalSignal crash_;
   std::optional<HostRun> run_;

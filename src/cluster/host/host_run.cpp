@@ -18,6 +18,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Only a look finds the run time and the receivers that have started, and each wait for one counts
+// against the two segments in which a host must resume.
+constexpr Duration kQuickLook = 5ms;
+
 // The clock is right about what happened before this. An answer says no more, since it may come
 // from a relay that froze along with this host and has yet to ask.
 Instant trusted_until(const RunClock& clock, Instant now) {
@@ -120,6 +124,7 @@ void HostRun::tick() {
       end_turns(now);
       seal_due_segments(finished, now);
       confirm_clock(now);
+      if (settings_.stand_ins) preview();
     }
   }
   if (is_over()) return wind_up();
@@ -128,7 +133,8 @@ void HostRun::tick() {
   if (clock_) next = std::min(next, next_seal_);
   if (clock_ && in_turn_ < scenario_.segments)
     next = std::min(next, turn_on_this_clock(in_turn_).ends);
-  tick_after(std::clamp<Duration>(next - BootClock::now(), 0ms, kLookPeriod));
+  const bool is_resuming = !down_until_ && now < watch_.log().started() + kTimeToResume;
+  tick_after(std::clamp(next - BootClock::now(), {}, is_resuming ? kQuickLook : kLookPeriod));
 }
 
 // The exits of its receivers would take the CPU from the last phones of other hosts on this
@@ -244,6 +250,7 @@ void HostRun::note_leap(Duration leap, Instant trusted_until, Instant now) {
 void HostRun::take_back(const LeapRecord::Behind& behind) {
   const RangeSet suspect = seals_.take_back(behind);
   for (const Range segments : suspect.ranges()) handlers_.froze(segments);
+  previewer_.take_back(behind);
 }
 
 // Before the blocks' clocks move, since receivers have gone by them until now.
@@ -355,6 +362,21 @@ void HostRun::draft(const Turn& turn) {
   gate_.describe(batch);
   handlers_.drafted(std::move(batch),
                     origin + schedule_.send_time(schedule_.first_slot_of(segment)));
+}
+
+void HostRun::preview() {
+  unpreviewed_ = std::max({unpreviewed_, unsealed_, gap_end_});
+  for (const std::uint32_t end = pool_->reached(); unpreviewed_ < end; ++unpreviewed_) {
+    if (!gate_.is_released(unpreviewed_)) continue;
+    Batch batch{.segment = unpreviewed_};
+    const Turn turn = turn_on_this_clock(batch.segment);
+    pool_->enter_outcomes(batch, turn);
+    pool_->enter_guests(batch, turn);
+    gate_.describe(batch);
+    const Instant done_by = BootClock::now();
+    previewer_.offer(std::move(batch), done_by, done_by - gate_.origin_of(unpreviewed_));
+  }
+  if (previewer_.review(handlers_.readings(), unsealed_, BootClock::now())) handlers_.ask_time();
 }
 
 void HostRun::end_after_past_turns() {

@@ -11,6 +11,7 @@
 #include "cluster/evidence/contact_watch.h"
 #include "cluster/feed/clock/run_clock.h"
 #include "cluster/host/air_gate.h"
+#include "cluster/host/previewer.h"
 #include "cluster/host/receivers/receiver_pool.h"
 #include "cluster/host/seal_log.h"
 #include "cluster/host/timeliness.h"
@@ -43,6 +44,8 @@ struct HostRunHandlers {
   std::function<void(Batch batch, Instant sent_from)> sealed;
   // The same, as a turn ends in which a phone has missed: see drafts.h.
   std::function<void(Batch draft, Instant sent_from)> drafted = [](const Batch&, Instant) {};
+  // Only in a run with stand-ins.
+  Previewer::Handlers previews;
   // These may have been sealed by a clock that had stood still with the whole machine.
   std::function<void(Range segments)> froze = [](Range) {};
   // The failed predecessor sealed or owed these before their time, by a clock that had leapt.
@@ -116,6 +119,7 @@ class HostRun {
   void tell_of_pauses();
   void note_resumption(Instant now);
   void tell_of_slow_resumption();
+  void preview();
   void end_turns(Instant now);
   void draft(const Turn& turn);
   void seal_due_segments(std::uint32_t finished, Instant now);
@@ -163,6 +167,8 @@ class HostRun {
   std::optional<Instant> all_in_since_;
   SealLog seals_;
   Timeliness timeliness_{scenario_};
+  Previewer previewer_{scenario_.times(), handlers_.previews};
+  std::uint32_t unpreviewed_ = 0;
   std::uint32_t finished_ = 0;  // By all receivers, as of the last tick.
   Duration cpu_reported_ = process_cpu_time();
 

@@ -190,7 +190,15 @@ class DialledLink final : public ConnectedLink {
         if (!alive.expired()) follow_move();
       });
     });
-    dial_in_turn();
+  }
+
+  // Makes the first dial, unless the link has ended or a move has begun one.
+  Loop::Callback starter() {
+    return [this, alive = std::weak_ptr(alive_)] {
+      if (alive.expired() || turn_) return;
+      wanted_since_ = BootClock::now();
+      dial_in_turn();
+    };
   }
 
   Instant heard_at() const override {
@@ -318,6 +326,17 @@ class DialledLink final : public ConnectedLink {
   Subscription moves_;
 };
 
+// Links whose first dial waits for its end.
+struct Postponement {
+  explicit Postponement(Loop& its_loop) : loop(its_loop) {}
+  ~Postponement() {
+    for (Loop::Callback& start : starters) loop.post(std::move(start));
+  }
+
+  Loop& loop;
+  std::vector<Loop::Callback> starters;
+};
+
 using Services = std::map<std::string, std::weak_ptr<Network::Acceptor>, std::less<>>;
 
 // Accepts connections on one port, and hands each to the service that it names.
@@ -411,6 +430,7 @@ struct Network::State {
   Loop& loop;
   Connections connections;
   Services services;
+  std::map<std::string, std::weak_ptr<Postponement>> postponed;
   std::list<Listener> listeners;
   std::vector<std::unique_ptr<Link>> probes;
   Subscription probe_service;
@@ -445,7 +465,18 @@ std::unique_ptr<Link> Network::dial(const Node& node, const std::string& service
                                     LinkHandlers handlers, Port port) {
   auto link = std::make_unique<DialledLink>(state_->loop, state_->connections, node, port, service);
   link->set_handlers(std::move(handlers));
+  if (const auto postponement = state_->postponed[service].lock()) {
+    postponement->starters.push_back(link->starter());
+  } else {
+    link->starter()();
+  }
   return link;
+}
+
+Subscription Network::put_off(const std::string& service) {
+  auto postponement = std::make_shared<Postponement>(state_->loop);
+  state_->postponed[service] = postponement;
+  return postponement;
 }
 
 void Network::set_cut(bool cut) { state_->connections.set_cut(cut); }

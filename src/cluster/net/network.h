@@ -117,6 +117,10 @@ class Network {
   std::unique_ptr<Link> dial(const Node& node, const std::string& service, LinkHandlers handlers,
                              Port port = Port::kLinks);
 
+  // Links to `service` that are made while the subscription lives are first dialled when it ends,
+  // so that their handshakes do not hold up more urgent ones. It must not outlive the network.
+  [[nodiscard]] Subscription put_off(const std::string& service);
+
   // While cut, every link is closed and none opens: a scenario's fault.
   void set_cut(bool cut);
   // Any thread may ask.

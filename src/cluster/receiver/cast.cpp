@@ -16,15 +16,17 @@ Pass Cast::begin(std::uint32_t segment) const {
                                : Pass(share_, segment);
 }
 
-std::optional<std::uint32_t> Cast::phone_at(std::uint32_t segment, std::uint32_t place) const {
+std::uint32_t Cast::phone_at(std::uint32_t segment, std::uint32_t place) const {
   if (share_.plays_guests()) {
     return seating_.guest_at(
         segment, place * seating_.shape().guest_receivers + share_.number_among_guests());
   }
-  if (seating_.exists() && order_.place_of(share_.seat_at(place)) >= seating_.own_places(segment)) {
-    return std::nullopt;
-  }
   return share_.phone_at(place);
+}
+
+bool Cast::is_handed_over(std::uint32_t segment, std::uint32_t place) const {
+  return !share_.plays_guests() && seating_.exists() &&
+         order_.place_of(share_.seat_at(place)) >= seating_.own_places(segment);
 }
 
 }  // namespace layercast::inline receiver

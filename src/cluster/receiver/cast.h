@@ -5,7 +5,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "cluster/receiver/cohorts.h"
 #include "cluster/receiver/phone_share.h"
@@ -24,8 +23,9 @@ class Cast {
   std::uint32_t places(std::uint32_t segment) const;
   // Over those places, of which there must be some.
   Pass begin(std::uint32_t segment) const;
-  // Nothing if another host plays it.
-  std::optional<std::uint32_t> phone_at(std::uint32_t segment, std::uint32_t place) const;
+  std::uint32_t phone_at(std::uint32_t segment, std::uint32_t place) const;
+  // Another host plays it.
+  bool is_handed_over(std::uint32_t segment, std::uint32_t place) const;
 
  private:
   const PhoneShare share_;

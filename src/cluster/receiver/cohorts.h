@@ -27,10 +27,15 @@ class Pass {
 
   std::uint32_t segment() const { return segment_; }
   std::uint32_t places() const { return places_; }
+  std::uint32_t left() const { return left_; }  // But for those that were put back.
   bool is_over() const { return left_ == 0 && put_back_.empty(); }
   // The next place is one that was put back.
   bool is_repeating() const { return left_ == 0; }
   std::uint32_t next_place();
+  // The one that comes so many later, unless the pass ends first.
+  std::uint32_t place_after(std::uint32_t steps) const {
+    return (place_ + std::uint64_t{steps} * stride_) % places_;
+  }
   void put_back(std::uint32_t place) { put_back_.push_back(place); }
 
  private:

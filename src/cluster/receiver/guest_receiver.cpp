@@ -15,6 +15,9 @@ Duration poll_period(const SegmentTimes& times) {
   return std::min<Duration>(2ms, times.frame_length() / 100);
 }
 
+// Long beside a poll, and short beside a frame.
+Duration turn_at_a_core(const SegmentTimes& times) { return 12 * poll_period(times); }
+
 // A receiver at work says so before each cohort. One that has not for this long stands still.
 Duration longest_cohort(const SegmentTimes& times) {
   return std::min<Duration>(250ms, (times.deadline(0) - times.opening(0)) / 8);
@@ -30,7 +33,7 @@ Duration time_to_allow(const SegmentTimes& times, Duration last_cohort) {
 GuestReceiver::GuestReceiver(const RunSettings& settings, const PhoneShare& share, RingReader& ring,
                              ResultTable& table, std::span<const ResultTable> homes, Clocks clocks)
     : scenario_(settings.scenario),
-      cores_to_wait_for_(ring.seating().shape().guest_receivers - share.number_among_guests()),
+      number_(share.number_among_guests()),
       ring_(ring),
       table_(table),
       homes_(homes),
@@ -102,20 +105,24 @@ Pass* GuestReceiver::pass_with_work(std::uint32_t segment) {
   return &passes_.insert_or_assign(segment, cast.begin(segment)).first->second;
 }
 
-// The first guest receiver has the first core that the homes leave, and the last has the last.
+// The first in line has the first core that the homes leave, and the last has the last. All have as
+// many guests, so they change places by the clock.
 bool GuestReceiver::has_a_core(Duration time) {
+  const std::uint32_t line = ring_.seating().shape().guest_receivers;
+  const auto turn = static_cast<std::uint64_t>(time / turn_at_a_core(scenario_.times()));
+  const std::uint32_t cores = line - (turn % line + number_) % line;
   const Duration since = time - longest_cohort(scenario_.times());
   // Those that were at work are looked at first, since there may be thousands of others.
   const std::size_t first = next_home_;
   std::uint32_t at_work = 0;
-  for (std::size_t i = 0; i < homes_.size() && at_work < cores_to_wait_for_; ++i) {
+  for (std::size_t i = 0; i < homes_.size() && at_work < cores; ++i) {
     const std::size_t home = (first + i) % homes_.size();
     const Duration due = homes_[home].due_at();
     // One may have begun a cohort since `time` was read.
     if (due <= since || due > time + poll_period(scenario_.times())) continue;
     if (at_work++ == 0) next_home_ = home;
   }
-  return at_work < cores_to_wait_for_;
+  return at_work < cores;
 }
 
 }  // namespace layercast::inline receiver

@@ -33,8 +33,7 @@ class GuestReceiver {
   bool has_a_core(Duration time);
 
   const Scenario& scenario_;
-  // It plays while fewer of the homes than this are at work.
-  const std::uint32_t cores_to_wait_for_;
+  const std::uint32_t number_;  // Among the guest receivers.
   RingReader& ring_;
   ResultTable& table_;
   const std::span<const ResultTable> homes_;

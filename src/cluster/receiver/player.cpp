@@ -34,17 +34,19 @@ void Player::tune(std::uint32_t segment) {
 }
 
 void Player::gather(Pass& pass) {
+  constexpr std::uint32_t kPlacesAhead = 16;  // Places lie far apart, so each misses the cache.
   places_.clear();
   numbers_.clear();
   for (const std::uint32_t size = size_.next(); places_.size() < size && !pass.is_over();) {
     const bool repeats = pass.is_repeating();
     const std::uint32_t place = pass.next_place();
+    table_.prefetch(pass.segment(), pass.place_after(kPlacesAhead));
     if (!repeats && table_.result(pass.segment(), place)) continue;
-    const std::optional<std::uint32_t> phone = cast_.phone_at(pass.segment(), place);
-    if (!phone) continue;
+    // No stand-in can mend a late try, so that is repeated here even if it has been handed over.
+    if (!repeats && cast_.is_handed_over(pass.segment(), place)) continue;
     if (!repeats && ring_.seating().exists()) table_.set_begun(pass.segment(), place);
     places_.push_back(place);
-    numbers_.push_back(*phone);
+    numbers_.push_back(cast_.phone_at(pass.segment(), place));
   }
 }
 

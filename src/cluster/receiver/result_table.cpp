@@ -139,6 +139,10 @@ void ResultTable::set_result(std::uint32_t segment, std::uint32_t place,
   set_value(segment, place, value);
 }
 
+void ResultTable::prefetch(std::uint32_t segment, std::uint32_t place) const {
+  __builtin_prefetch(&words_[word_of(segment, place)]);
+}
+
 bool ResultTable::was_begun(std::uint32_t segment, std::uint32_t place) const {
   return value_at(segment, place).has_value();
 }

@@ -60,6 +60,7 @@ class ResultTable {
   // `place` counts the receiver's own phones from 0.
   std::optional<PhoneResult> result(std::uint32_t segment, std::uint32_t place) const;
   void set_result(std::uint32_t segment, std::uint32_t place, const PhoneResult& result);
+  void prefetch(std::uint32_t segment, std::uint32_t place) const;
   // It has a result, or has been marked. Only a place with no result may be.
   bool was_begun(std::uint32_t segment, std::uint32_t place) const;
   void set_begun(std::uint32_t segment, std::uint32_t place);

@@ -43,8 +43,7 @@ void Decider::hear_beat(std::uint32_t host, HostBeat beat, Instant now) {
 
 // One that has restarted with an earlier clock is heard again once its last vouch has lapsed.
 void Decider::hear_vouch(std::uint32_t courier, Vouch vouch, Instant now) {
-  if (vouch.collector == collector_) return;
-  std::optional<Peer>& peer = peers_.at(vouch.collector);
+  std::optional<Peer>& peer = vouches_.at(vouch.collector);
   if (peer && vouch.collector_time <= peer->vouch.collector_time) return;
   peer = Peer{std::move(vouch), now, courier};
 }
@@ -54,21 +53,25 @@ void Decider::lose(std::uint32_t host) {
 }
 
 std::vector<MessageToHost> Decider::review(Instant now) {
+  weigh_vouches(now);
   gather(now);
   for (std::uint32_t home = 0; home < homes_.size(); ++home) find_hole(home);
   const std::uint64_t needed = find_due_holes(now);
 
   std::uint64_t free_room = 0;
   if (needed > 0) {
-    for (const std::uint32_t host : stand_ins()) free_room += hosts_[host].free_room();
+    for (const std::uint32_t host : stand_ins())
+      free_room += hosts_[host].free_room(/*with_reserve=*/false);
   }
   for (std::uint32_t home = 0; home < homes_.size(); ++home) release(home, needed > free_room);
-  if (needed > 0) deal();
+  if (needed > 0) {
+    for (const bool with_reserves : {false, true}) deal(with_reserves);
+  }
   for (std::uint32_t home = 0; home < homes_.size(); ++home) spare(home);
 
   std::vector<MessageToHost> messages;
   for (std::uint32_t host = 0; host < hosts_.size(); ++host) {
-    if (std::optional<GuestOrder> order = hosts_[host].issue(now)) {
+    if (std::optional<GuestOrder> order = hosts_[host].issue(now + round_trip_)) {
       messages.push_back({host, std::move(*order)});
     }
   }
@@ -76,10 +79,24 @@ std::vector<MessageToHost> Decider::review(Instant now) {
   return messages;
 }
 
-void Decider::gather(Instant now) {
-  for (std::optional<Peer>& peer : peers_) {
-    if (peer && now - peer->heard_at >= rules_.fresh) peer.reset();
+// A collector is late only if another is quicker. If all lag, they must still hear of each other.
+void Decider::weigh_vouches(Instant now) {
+  std::optional<Duration> quickest;
+  for (std::optional<Peer>& one : vouches_) {
+    if (one && now - one->heard_at >= rules_.fresh) one.reset();
+    if (one)
+      quickest = std::min(one->vouch.round_trip, quickest.value_or(rules_.longest_round_trip));
   }
+  round_trip_ = quickest.value_or(Duration::zero());
+  for (std::uint32_t other = 0; other < kCollectors; ++other) {
+    const std::optional<Peer>& one = vouches_.at(other);
+    const bool is_heeded =
+        other != collector_ && one && one->vouch.round_trip <= round_trip_ + rules_.vouch_life;
+    peers_.at(other) = is_heeded ? one : std::nullopt;
+  }
+}
+
+void Decider::gather(Instant now) {
   for (HostView& host : hosts_) host.look(now, rules_);
   for (Home& home : homes_) home.holdings.clear();
   for (const bool is_steady : {true, false}) {
@@ -114,7 +131,7 @@ void Decider::find_hole(std::uint32_t number) {
 std::uint64_t Decider::find_due_holes(Instant now) {
   Duration wait{};
   for (std::uint32_t other = 0; other < collector_; ++other) {
-    if (peers_.at(other)) wait += rules_.stagger;
+    if (peers_.at(other)) wait += rules_.stagger + round_trip_;
   }
   // Thousands of hosts take many seconds to shake hands with a collector that has restarted.
   const bool is_mustering = now - newcomer_at_ < rules_.silence;
@@ -140,9 +157,7 @@ std::vector<std::uint32_t> Decider::stand_ins() const {
   std::vector<std::uint32_t> numbers;
   for (std::uint32_t number = 0; number < hosts_.size(); ++number) {
     const HostView& host = hosts_[number];
-    if (host.takes_orders() && host.is_established() && host.free_room() > 0) {
-      numbers.push_back(number);
-    }
+    if (host.takes_orders() && host.is_established()) numbers.push_back(number);
   }
   return numbers;
 }
@@ -168,32 +183,39 @@ void Decider::release(std::uint32_t number, bool is_short) {
   }
 }
 
-// From each home's last place down, so that a slow one can skip what is dealt.
-void Decider::deal() {
-  using Offered = std::pair<std::uint64_t, std::uint32_t>;  // Free room, and whose.
-  std::priority_queue<Offered> roomiest;
-  for (const std::uint32_t host : stand_ins()) roomiest.emplace(hosts_[host].free_room(), host);
+// From each home's last place down, so that a slow one can skip what is dealt. A host's speed may
+// be read too high by some share of it, so it is the shares that are kept even.
+void Decider::deal(bool with_reserves) {
+  using Offered =
+      std::pair<double, std::uint32_t>;  // The share of its time that is free, and whose.
+  std::priority_queue<Offered> idlest;
+  const auto offer = [&](std::uint32_t number) {
+    const HostView& host = hosts_[number];
+    if (const std::uint64_t room = host.free_room(with_reserves); room > 0)
+      idlest.emplace(1.0 * room / (room + host.load()), number);
+  };
+  for (const std::uint32_t host : stand_ins()) offer(host);
 
   for (std::uint32_t number = 0; number < homes_.size(); ++number) {
     RangeSet& hole = homes_[number].hole;
     if (!homes_[number].is_due) continue;
     const std::uint64_t piece = divide_up(deal_.seats[number], rules_.pieces);
-    std::vector<Offered> neighbours;
-    while (!hole.empty() && !roomiest.empty()) {
-      const Offered offered = roomiest.top();
-      const auto [room, host] = offered;
-      roomiest.pop();
+    std::vector<std::uint32_t> neighbours;
+    while (!hole.empty() && !idlest.empty()) {
+      const std::uint32_t host = idlest.top().second;
+      idlest.pop();
       if (!deal_.may_stand_in(host, number)) {
-        neighbours.push_back(offered);
+        neighbours.push_back(host);
         continue;
       }
       Range places = hole.ranges().back();
-      places.begin = places.end - std::min({places.size(), piece, room});
+      places.begin =
+          places.end - std::min({places.size(), piece, hosts_[host].free_room(with_reserves)});
       hole.remove(places);
       hosts_[host].give({number, places});
-      if (room > places.size()) roomiest.emplace(room - places.size(), host);
+      offer(host);
     }
-    for (const Offered& offered : neighbours) roomiest.push(offered);
+    for (const std::uint32_t host : neighbours) offer(host);
   }
 }
 

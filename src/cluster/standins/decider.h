@@ -12,7 +12,7 @@
 //    one that hears only some hosts moves nothing by mistake. Hosts pass the vouches on, so two
 //    collectors that could give orders to the same host also hear of each other.
 // 3. Leaves it a little longer to each lower-numbered collector, and then deals it to the hosts
-//    with the most free room.
+//    that are least full. What is left over then goes to their reserves.
 // 4. Releases guests that their home, or another stand-in, carries steadily. If room is short, it
 //    does not wait for that.
 // 5. Tells a slow home which of its seats it may skip.
@@ -74,13 +74,14 @@ class Decider {
   void hear_beat(std::uint32_t host, HostBeat beat, Instant now);
   void hear_vouch(std::uint32_t courier, Vouch vouch, Instant now);
 
+  void weigh_vouches(Instant now);
   void gather(Instant now);
   void find_hole(std::uint32_t number);
   // Returns their seats.
   std::uint64_t find_due_holes(Instant now);
   std::vector<std::uint32_t> stand_ins() const;
   void release(std::uint32_t number, bool is_short);
-  void deal();
+  void deal(bool with_reserves);
   void spare(std::uint32_t number);
   void vouch(Instant now, std::vector<MessageToHost>& messages);
 
@@ -89,7 +90,10 @@ class Decider {
   const std::uint32_t collector_;
   std::vector<HostView> hosts_;
   std::vector<Home> homes_;
+  // The latest of each collector, with its own, and those of the others that it heeds.
+  std::array<std::optional<Peer>, kCollectors> vouches_;
   std::array<std::optional<Peer>, kCollectors> peers_;
+  Duration round_trip_{};  // The quickest of those.
   // When a home was last heard for the first time.
   Instant newcomer_at_;
   std::uint32_t last_heard_ = 0;

@@ -38,9 +38,10 @@ void HostView::look(Instant now, const StandInRules& rules) {
   is_established_ = is_fresh_ && heard_at_.value_or(now) - fresh_since_ >= rules.fresh;
 }
 
-std::uint64_t HostView::free_room() const {
+std::uint64_t HostView::free_room(bool with_reserve) const {
   const std::uint64_t taken = beat_.guests.count() + asked_.count();
-  return std::max<std::uint64_t>(beat_.room, taken) - taken;
+  const std::uint64_t room = std::uint64_t{beat_.room} + (with_reserve ? beat_.reserve : 0);
+  return std::max(room, taken) - taken;
 }
 
 Instant HostView::host_time(Instant now) const {

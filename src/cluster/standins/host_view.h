@@ -30,7 +30,9 @@ class HostView {
   const HostBeat& beat() const { return beat_; }
   // Those that it has been told to take.
   const GuestSeats& asked() const { return asked_; }
-  std::uint64_t free_room() const;
+  // The phones that it would then play, with its own.
+  std::uint64_t load() const { return beat_.carries + beat_.guests.count() + asked_.count(); }
+  std::uint64_t free_room(bool with_reserve) const;
   // What its clock would show, if messages took no time.
   Instant host_time(Instant now) const;
 

@@ -1,11 +1,13 @@
 #include "cluster/standins/messages.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "cluster/layout/layout.h"
 #include "cluster/standins/standins.pb.h"
 #include "core/base/bytes.h"
 #include "core/base/error.h"
+#include "core/scenario/limits.h"
 
 namespace layercast::inline standins {
 namespace {
@@ -58,7 +60,8 @@ HostBeat read_beat(std::uint64_t run, const WireMessage::Beat& in) {
           .carries = in.carries(),
           .plays = in.plays(),
           .room = in.room(),
-          .guests = read_guests(in.guests())};
+          .guests = read_guests(in.guests()),
+          .reserve = in.reserve()};
 }
 
 GuestOrder read_order(std::uint64_t run, const WireMessage::Order& in) {
@@ -78,7 +81,13 @@ Vouch read_vouch(std::uint64_t run, const WireMessage::Vouch& in) {
           .collector = in.collector(),
           .collector_time = read_time(in.collector_time()),
           .host_time = read_time(in.host_time()),
+          .round_trip = read_time(in.round_trip_ns()).time_since_epoch(),
           .covered = std::vector<std::uint8_t>(in.covered().begin(), in.covered().end())};
+}
+
+BatchPreview read_preview(std::uint64_t run, const WireMessage::Preview& in) {
+  if (in.segment() >= kMaxSegments) throw BadInput("a preview names a segment that no run has");
+  return {run, in.incarnation(), in.segment(), {in.sealed().begin(), in.sealed().end()}};
 }
 
 struct StandInWriter {
@@ -95,6 +104,7 @@ struct StandInWriter {
     out.set_carries(beat.carries);
     out.set_plays(beat.plays);
     out.set_room(beat.room);
+    out.set_reserve(beat.reserve);
     write_guests(beat.guests, *out.mutable_guests());
   }
 
@@ -114,7 +124,16 @@ struct StandInWriter {
     out.set_collector(vouch.collector);
     out.set_collector_time(write_time(vouch.collector_time));
     out.set_host_time(write_time(vouch.host_time));
+    out.set_round_trip_ns(vouch.round_trip.count());
     out.set_covered(std::string(vouch.covered.begin(), vouch.covered.end()));
+  }
+
+  void operator()(const BatchPreview& preview) const {
+    message.set_run(preview.run);
+    WireMessage::Preview& out = *message.mutable_preview();
+    out.set_incarnation(preview.incarnation);
+    out.set_segment(preview.segment);
+    out.set_sealed(preview.sealed.data(), preview.sealed.size());
   }
 };
 
@@ -131,6 +150,12 @@ bool Vouch::covers(std::uint32_t home) const {
   return byte < covered.size() && (covered[byte] >> home % kBitsInAByte & 1) != 0;
 }
 
+Vouch Vouch::received_at(Instant now) const {
+  Vouch passed_on = *this;
+  passed_on.round_trip = std::max(now - host_time, Duration::zero());
+  return passed_on;
+}
+
 std::string serialize(const StandInMessage& message) {
   WireMessage out;
   std::visit(StandInWriter{out}, message);
@@ -145,6 +170,7 @@ StandInMessage parse_stand_in_message(std::string_view bytes) {
   if (in.has_beat()) return read_beat(in.run(), in.beat());
   if (in.has_order()) return read_order(in.run(), in.order());
   if (in.has_vouch()) return read_vouch(in.run(), in.vouch());
+  if (in.has_preview()) return read_preview(in.run(), in.preview());
   throw BadInput("a message is of an unknown kind");
 }
 

@@ -23,6 +23,7 @@ struct HostBeat {
   std::uint32_t plays = 0;
   std::uint32_t room = 0;
   GuestSeats guests;
+  std::uint32_t reserve = 0;
 
   bool operator==(const HostBeat&) const = default;
 };
@@ -43,15 +44,28 @@ struct Vouch {
   std::uint32_t collector = 0;
   Instant collector_time;
   Instant host_time;
+  Duration round_trip{};
   std::vector<std::uint8_t> covered;
 
   void add(std::uint32_t home);
   bool covers(std::uint32_t home) const;
+  // As a host passes it on, by whose clock it came then.
+  Vouch received_at(Instant now) const;
 
   bool operator==(const Vouch&) const = default;
 };
 
-using StandInMessage = std::variant<HostBeat, GuestOrder, Vouch>;
+struct BatchPreview {
+  std::uint64_t run = 0;
+  // Of the batch.
+  std::uint64_t incarnation = 0;
+  std::uint32_t segment = 0;
+  std::vector<char> sealed;
+
+  bool operator==(const BatchPreview&) const = default;
+};
+
+using StandInMessage = std::variant<HostBeat, GuestOrder, Vouch, BatchPreview>;
 
 std::string serialize(const StandInMessage& message);
 

@@ -23,12 +23,19 @@ struct StandInRules {
   // A host is relied on once it has carried the same seats for this long.
   Duration probation = std::chrono::seconds(5);
 
-  // A host drops what took longer than this from its beat to the collector and back.
+  // An order or a vouch is void if it took longer than this from a host's beat to the collector and
+  // back. These two and the stagger come on top of the quickest collector's round trip, up to a
+  // limit.
   Duration order_life = std::chrono::seconds(1);
   Duration vouch_life = std::chrono::milliseconds(400);
+  Duration longest_round_trip = std::chrono::seconds(3);
 
   // The share of a host's speed that it offers. It sheds phones only above the whole of it.
   double fill = 0.95;
+  // With guests, a host counts on this share of what its probe reads. They cannot use every gap
+  // that its own phones leave, and a reading may be too high: see
+  // journal/decisions/trusting-a-reading.md.
+  double trust = 0.9;
   // A home's seats go in pieces of this part, so that no stand-in is full while others idle.
   std::uint32_t pieces = 8;
   // The hosts that take turns to pass on each vouch. 0 sends no vouches.

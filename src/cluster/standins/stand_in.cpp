@@ -52,6 +52,10 @@ bool StandIn::obey(const GuestOrder& order, Instant now) {
 }
 
 HostBeat StandIn::beat(Instant now) const {
+  const auto room_at = [this](std::uint32_t phones) {
+    return std::max(usable(phones), seats_) - seats_;
+  };
+  const std::uint32_t room = room_at(std::ranges::min(speeds_));
   return {.run = homes_.run,
           .incarnation = incarnation_,
           .version = version_,
@@ -60,12 +64,9 @@ HostBeat StandIn::beat(Instant now) const {
           .is_steady = now - steady_since_ >= rules_.probation && now - timed_at_ <= rules_.fresh,
           .carries = carries_,
           .plays = plays_,
-          .room = std::max(usable(std::ranges::min(speeds_)), seats_) - seats_,
-          .guests = guests_};
-}
-
-bool StandIn::passes_on(const Vouch& vouch, Instant now) const {
-  return vouch.run == homes_.run && now - vouch.host_time <= rules_.vouch_life;
+          .room = room,
+          .guests = guests_,
+          .reserve = room_at(speed()) - room};
 }
 
 // The median.

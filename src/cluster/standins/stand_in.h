@@ -33,8 +33,6 @@ class StandIn {
   [[nodiscard]] bool obey(const GuestOrder& order, Instant now);
 
   HostBeat beat(Instant now) const;
-  // Whether to send it to the other collectors.
-  bool passes_on(const Vouch& vouch, Instant now) const;
 
   // It plays so many of its own places, from the first. Stand-ins have the rest.
   std::uint32_t own_places() const { return plays_; }
@@ -54,6 +52,7 @@ class StandIn {
 
   std::array<std::uint32_t, 3> timings_;  // The latest first.
   // Its room goes by the least of these, so a machine with noisy timings keeps more slack.
+  // What the latest allows beyond that is its reserve.
   std::array<std::uint32_t, 8> speeds_;
   Instant timed_at_;
   Instant steady_since_;

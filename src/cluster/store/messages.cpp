@@ -114,6 +114,7 @@ std::string serialize(const MemberState& state) {
   message.set_slow_term(state.slow_term);
   for (const std::string& certificate : state.certificates) message.add_certificates(certificate);
   message.set_process(state.process);
+  message.set_has_started(state.has_started);
   for (const NameHolder& holder : state.heard) {
     wire::StoreMemberState::NameHolder& told = *message.add_heard();
     told.set_process(holder.process);
@@ -140,7 +141,8 @@ std::optional<MemberState> parse_member_state(std::string_view bytes) {
                     .next_generation = message.next_generation(),
                     .slow_term = message.slow_term(),
                     .certificates = {message.certificates().begin(), message.certificates().end()},
-                    .process = message.process()};
+                    .process = message.process(),
+                    .has_started = message.has_started()};
   for (std::uint32_t index = 0; index < kStores; ++index) {
     state.heard[index] = {message.heard(index).process(), message.heard(index).generation()};
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "core/coding/chunked_layer.h"
 #include "core/coding/layer_checksum.h"
 
 namespace layercast::inline api {
@@ -56,7 +57,9 @@ std::optional<Bytes> LayerAssembler::decode(const Announcement& announcement, st
 
   // If the layer is not true, some packet is wrong, and nothing tells which.
   shortfall_ = std::numeric_limits<std::size_t>::max();
-  return verified(announcement, sources);
+  std::optional<Bytes> bytes = verified(announcement, sources);
+  if (bytes && announcement.comes_in_chunks) return joined_chunks(*bytes);
+  return bytes;
 }
 
 std::optional<Bytes> LayerAssembler::verified(const Announcement& announcement,

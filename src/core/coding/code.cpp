@@ -23,13 +23,25 @@ concept HasXorRows = requires {
 
 }  // namespace
 
-LayerCode shuffled_code(std::uint32_t source_packets, std::uint32_t packets, bool sturdy) {
-  const std::optional<ShuffledCode> code = ShuffledCode::of({source_packets, packets}, sturdy);
+LayerCode shuffled_code(std::uint32_t source_packets, std::uint32_t packets, double most_waste) {
+  const std::optional<ShuffledCode> code = ShuffledCode::of({source_packets, packets}, most_waste);
   return code ? *code : LayerCode();
 }
 
 bool LayerAllocation::is_valid() const {
   return std::visit([&](const auto& its) { return its.fits({source_packets, packets}); }, code);
+}
+
+LayerAllocation LayerAllocation::with_sources(std::uint32_t sources) const {
+  if (sources == source_packets) return *this;
+  const auto resize = [&]<typename Code>(const Code& its) -> LayerCode {
+    if constexpr (HasCountLaw<Code>) {
+      const std::optional<Code> other = its.resized({sources, packets});
+      return other ? *other : LayerCode();
+    }
+    return its;
+  };
+  return {sources, packets, std::visit(resize, code), mode};
 }
 
 PacketRole LayerAllocation::role_of(std::uint32_t number) const {

@@ -8,6 +8,7 @@
 //   cost(hearing)            a phone's work
 //   as_random()              the random code whose rank gives its odds, unless it has:
 //   failure(K, spare)        a law that only counts the packets heard
+//   resized(size)            with a law: the code of its kind for other counts, if there is one
 //
 // Its rows are what one header tells, which is all that a phone may know:
 //
@@ -24,21 +25,23 @@
 
 #include "core/coding/codes/random_code.h"
 #include "core/coding/codes/shuffled_code.h"
+#include "core/coding/stored/drawn_code.h"
 #include "core/coding/stored/grouped_code.h"
 #include "core/coding/stored/round_code.h"
 
 namespace layercast::inline coding {
 
 // The default is dense and systematic.
-using LayerCode = std::variant<RandomCode, ShuffledCode, RoundCode, GroupedCode>;
-using CodeRows = std::variant<RandomRows, ShuffledRows, RoundRows, GroupedRows>;
+using LayerCode = std::variant<RandomCode, ShuffledCode, DrawnCode, RoundCode, GroupedCode>;
+using CodeRows = std::variant<RandomRows, ShuffledRows, DrawnRows, RoundRows, GroupedRows>;
 
-// The shuffled code for these counts, or the default where there is none.
-LayerCode shuffled_code(std::uint32_t source_packets, std::uint32_t packets, bool sturdy = false);
+// The lightest shuffled code for these counts that wastes no more, or else the default.
+LayerCode shuffled_code(std::uint32_t source_packets, std::uint32_t packets,
+                        double most_waste = kUsualWaste);
 
 // Whether only the plans of earlier releases have it.
 inline bool is_retired(const LayerCode& code) {
-  return std::holds_alternative<RoundCode>(code) || std::holds_alternative<GroupedCode>(code);
+  return !std::holds_alternative<RandomCode>(code) && !std::holds_alternative<ShuffledCode>(code);
 }
 
 struct LayerAllocation {
@@ -49,6 +52,8 @@ struct LayerAllocation {
   std::uint8_t mode = 0;
 
   bool is_valid() const;
+  // The same packets for another number of sources. With fewer, no count heard has worse odds.
+  LayerAllocation with_sources(std::uint32_t sources) const;
 
   // For number < packets, in a valid code, and before any shuffle.
   PacketRole role_of(std::uint32_t number) const;
@@ -57,7 +62,7 @@ struct LayerAllocation {
 
   // Whether its odds hang only on how many packets a phone heard. If so, failure_by_count() bounds
   // them, given how many that is beyond the source packets. If not, they are those of the rank of
-  // as_random(), as which the retired codes are judged too.
+  // as_random(), as which rounds and groups are judged too.
   bool has_count_law() const;
   double failure_by_count(std::int64_t spare) const;
   RandomCode as_random() const;

@@ -2,6 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "core/coding/codes/shuffled_rule.h"
+#include "core/coding/versions.h"
+
 namespace layercast::inline coding {
 namespace {
 
@@ -10,6 +13,9 @@ struct Recorder {
     return {code.field, code.copies, code.density};
   }
   CodeRecord operator()(const ShuffledCode& code) const {
+    return {.weight = code.weight, .globals = code.globals, .shuffled = true};
+  }
+  CodeRecord operator()(const DrawnCode& code) const {
     return {
         .weight = code.weight, .globals = code.globals, .shuffled = true, .sturdy = code.sturdy};
   }
@@ -25,8 +31,13 @@ struct Recorder {
 
 CodeRecord record_of(const LayerCode& code) { return std::visit(Recorder(), code); }
 
-LayerCode code_of(const CodeRecord& record) {
-  if (record.shuffled) return ShuffledCode{record.weight, record.globals, record.sturdy};
+LayerCode code_of(const CodeRecord& record, LayerSize size, std::uint32_t coding_version) {
+  if (record.shuffled && coding_version <= kLastWithRetiredCodes)
+    return DrawnCode{{record.weight, record.globals}, record.sturdy};
+  if (record.shuffled) {
+    return ShuffledCode{{record.weight, record.globals},
+                        code_of_weight(size, record.weight).value_or(ShuffledCode()).waste};
+  }
   if (record.weight > 0) return RoundCode{record.copies, record.weight, record.globals};
   if (record.groups != 1) return GroupedCode{record.groups, record.globals};
   return RandomCode{record.field, record.copies, record.density};

@@ -20,8 +20,8 @@ struct CodeRecord {
 };
 
 CodeRecord record_of(const LayerCode& code);
-// It passes over the numbers that the code has no use for.
-LayerCode code_of(const CodeRecord& record);
+// In a plan of this version. It passes over the numbers that the code has no use for.
+LayerCode code_of(const CodeRecord& record, LayerSize size, std::uint32_t coding_version);
 
 // The keys that describe a layer's code, to be added to its object.
 nlohmann::ordered_json code_json(const LayerCode& code);

@@ -68,17 +68,33 @@ class LayerChecksum {
 
   // Whether a phone can hash each strip as it recovers it. Under a stored plan it cannot.
   bool takes_strips() const { return has_trailer(identity_.header_version); }
-  // The next strip of each source packet. It writes to the strip, but leaves it as it was.
+  // The next strip of each source packet.
+  // It also does the sums `beside` on that strip, which must leave those places alone.
   void add(const Strip& strip, std::span<const Place> sources, const Kernel& kernel,
-           Progress& progress) const;
+           Progress& progress, const Sums& beside = {}) const;
   // As verify(), after the last strip.
   std::optional<std::uint32_t> verify(const Kernel& kernel, const Progress& progress) const;
 
  private:
+  void absorb(const Strip& strip, std::span<const Place> sources, const Kernel& kernel,
+              HashState& hash, const Sums& beside) const;
+  bool absorb_only_shares(const Strip& line, std::span<const Place> sources, const Kernel& kernel,
+                          HashState& hash) const;
+  void split_key();
   Progress take_in(std::span<const PacketIn> sources, const Kernel& kernel, Strips& strips) const;
   Checksum finish(const Kernel& kernel, const HashState& state) const;
 
+  struct Spot {
+    std::uint32_t packet;
+    std::uint32_t at;
+  };
+
+  std::array<Spot, kTrailerBytes> trailer_spots_{};
   HashKey key_;
+  // Where the last line has no video: the key of the packets that have some of the trailer, and
+  // what such a line of all others adds to each lane, if it is zeros as it should be.
+  std::optional<HashKey> trailer_key_;
+  HashLane of_empty_shares_{};
   HashLane mask_{};
   LayerIdentity identity_;
 };

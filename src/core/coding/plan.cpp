@@ -25,11 +25,10 @@ void visit(Archive& archive, SomePlan& plan) {
     archive.numbers(layer.source_packets, layer.packets, code.field, code.copies, code.density);
     if (plan.coding_version > 1) archive.numbers(code.groups, code.globals, layer.mode);
     if (plan.coding_version > 2) archive.numbers(code.weight);
-    if (plan.coding_version > 3) {
-      archive.flag(code.shuffled);
-      archive.flag(code.sturdy);
-    }
-    if constexpr (!std::is_const_v<SomePlan>) layer.code = code_of(code);
+    if (plan.coding_version > 3) archive.flag(code.shuffled);
+    if (plan.coding_version == 4) archive.flag(code.sturdy);
+    if constexpr (!std::is_const_v<SomePlan>)
+      layer.code = code_of(code, {layer.source_packets, layer.packets}, plan.coding_version);
   });
   archive.list(plan.allocation.schedule, [&](auto& layer) { archive.numbers(layer); });
   archive.list(plan.contents, [&](auto& content) {
@@ -88,11 +87,11 @@ constexpr std::uint32_t kMaxPayload = 0xffff;
 constexpr std::size_t kMaxSlots = 1 << 24;
 
 bool may_have(std::uint32_t version, const LayerCode& code) {
-  constexpr std::uint32_t kLastWithRetiredCodes = 4;
   if (is_retired(code) && version > kLastWithRetiredCodes) return false;
   if (std::holds_alternative<GroupedCode>(code)) return version >= 2;
   if (std::holds_alternative<RoundCode>(code)) return version >= 3;
-  return std::holds_alternative<RandomCode>(code) || version >= 4;
+  if (std::holds_alternative<DrawnCode>(code)) return version >= 4;
+  return std::holds_alternative<RandomCode>(code) || version >= 5;
 }
 
 bool header_can_name(std::uint32_t version, const LayerAllocation& layer) {

@@ -34,7 +34,8 @@ struct Allocation {
 
 struct LayerContent {
   std::uint32_t bytes = 0;
-  Checksum checksum;  // By LayerChecksum.
+  // By LayerChecksum. It is zeros in a plan that is made before the bytes exist.
+  Checksum checksum;
 
   bool operator==(const LayerContent&) const = default;
 };

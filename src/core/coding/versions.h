@@ -5,8 +5,8 @@
 //   1      random                             2        64          XXH3 of the bytes
 //   2      those, and groups; modes           2        64          the same
 //   3      those, and XOR rows in rounds      3        64          XXH3 in strips
-//   4      those, and shuffled                4        64          the same
-//   5      random and shuffled                5        16          layer_checksum.h, in a trailer
+//   4      those, and shuffled in drawn rows  4        64          the same
+//   5      random, and shuffled in dealt rows 5        16          layer_checksum.h, in a trailer
 #pragma once
 
 #include <algorithm>
@@ -17,6 +17,7 @@ namespace layercast::inline coding {
 // A plan is stored in the format of the same number.
 inline constexpr std::uint32_t kCodingVersion = 5;
 inline constexpr std::uint8_t kHeaderVersion = 5;
+inline constexpr std::uint32_t kLastWithRetiredCodes = 4;
 
 constexpr std::uint8_t header_version_for(std::uint32_t coding_version) {
   return coding_version == kCodingVersion ? kHeaderVersion : std::max(coding_version, 2U);

@@ -47,11 +47,29 @@ class Strips {
     for (std::size_t at = 0; at < packet_bytes; at += width) {
       const std::size_t count = std::min(width, packet_bytes - at);
       kernel_.copy_strips(packets, at, count, base + shape.of_packet(0), width);
+      ahead_ = {packets, at + count, std::min(at + count + width, packet_bytes)};
       use(Strip{base, at, divide_up(count, kCacheLine)});
     }
   }
 
+  // For `use`: asks for the next strip of so many more packets, so that copying it need not wait.
+  void fetch_ahead(std::size_t count) {
+    count = std::min(count, ahead_.packets.size());
+    for (const PacketIn packet : ahead_.packets.first(count)) {
+      for (std::size_t at = ahead_.begin; at < ahead_.end; at += kCacheLine)
+        __builtin_prefetch(packet + at, 0, 2);
+    }
+    ahead_.packets = ahead_.packets.subspan(count);
+  }
+
  private:
+  struct Ahead {
+    std::span<const PacketIn> packets;
+    std::size_t begin = 0;
+    std::size_t end = 0;
+  };
+
+  Ahead ahead_;
   const Kernel& kernel_;
   AlignedBytes bytes_;
 };

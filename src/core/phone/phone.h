@@ -122,6 +122,8 @@ class Phones {
   std::vector<Handset*> climbing_;  // Those that are trying for the next layer.
   std::vector<Handset*> running_;   // Those of them that have joined the batch.
   std::vector<Handset*> seeking_;   // Those that have no rendition yet.
+  BitSorter sorter_;
+  std::vector<BitSorter::Set> unsorted_;
   CrowdChannel channel_;
   std::vector<Reception> receptions_;
   std::vector<Outcome> outcomes_;

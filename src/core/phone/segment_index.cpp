@@ -28,6 +28,7 @@ std::optional<std::uint32_t> source_in(PacketRole role, const RepairParameters& 
 void SegmentIndex::read(const SegmentAir& air) {
   no_slot_ = air.slots.size();
   next_copy_.assign(no_slot_ + 1, no_slot_);
+  packet_order_.clear();
   slots_by_mode_.clear();
   indexed_.assign(divide_up(no_slot_, 64), 0);
   missing_.assign(indexed_.size(), 0);
@@ -133,7 +134,16 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
     }
   }
   index_repairs(index);
+  index.source_word = add_to_order(index.sources);
+  index.repair_word = add_to_order(index.repairs);
   if (repair.weight() > 0) find_payloads(index, air);
+}
+
+std::uint32_t SegmentIndex::add_to_order(std::span<const std::uint32_t> slots) {
+  const std::size_t word = packet_order_.size() / kWordSlots;
+  packet_order_.insert(packet_order_.end(), slots.begin(), slots.end());
+  packet_order_.resize(round_up(packet_order_.size(), kWordSlots), no_slot_);
+  return word;
 }
 
 void SegmentIndex::index_repairs(LayerIndex& index) {

@@ -44,7 +44,12 @@ Plan plan_with(const Planner& planner, RunId run, std::uint32_t segment,
   for (std::size_t group = 0; group < scenario.groups.size(); ++group)
     plan.predicted.push_back(predicted_share(planner, plan, group));
   for (const Mode& mode : scenario.modes) plan.mode_bytes.push_back(mode.packet_bytes);
-  plan.contents = contents_of(plan, layers);
+  if (scenario.video.comes_in_chunks()) {
+    for (const Bytes& layer : layers)
+      plan.contents.push_back({static_cast<std::uint32_t>(layer.size())});
+  } else {
+    plan.contents = contents_of(plan, layers);
+  }
   return plan;
 }
 
@@ -120,6 +125,19 @@ Planner::Memory& Planner::memory_for(std::uint32_t segment) const {
 std::vector<Planner::Memory*> Planner::memories() const {
   std::vector<Memory*> all{memory_.get()};
   for (const EventPlan& plan : event_plans_) all.push_back(&plan.planner->memory());
+  return all;
+}
+
+std::vector<const Split*> Planner::splits() const {
+  std::vector<const Split*> all(given().segments);
+  for (Memory* memory : memories()) {
+    const auto by_class = memory->problem().segments_by_class();
+    for (std::size_t index = 0; index < by_class.size(); ++index) {
+      for (const std::uint32_t segment : by_class[index]) {
+        if (&memory_for(segment) == memory) all[segment] = &memory->run().split(index);
+      }
+    }
+  }
   return all;
 }
 

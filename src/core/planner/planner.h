@@ -43,6 +43,8 @@
 // Fixed bearers are first those of the smallest budget. The run is then planned again in the modes
 // that the tables expect to make most of its own budget.                 run/bearers_for_budget.h
 //
+// A video in chunks is a run of one size, with some slots before each frame.     run/early_slots.h
+//
 // The segments that planned events touch are a run of their own, with a planner of its own, on the
 // channels of that time. All share one spread.                           run/event_timeline.h
 //
@@ -68,6 +70,7 @@
 namespace layercast::inline planner {
 
 class Planner;
+struct Split;
 
 struct EventPlan : StruckSegments {
   // Of under_events().
@@ -110,6 +113,8 @@ class Planner {
   Memory& memory_for(std::uint32_t segment) const;
   // That one, and then each event plan's.
   std::vector<Memory*> memories() const;
+  // How each segment's slots are split. They live as long as the planner.
+  std::vector<const Split*> splits() const;
   // Before planned events or a choice of bearers settled any of it.
   const Scenario& given() const;
 

@@ -92,6 +92,17 @@ void note_rows(const Scenario& scenario, std::size_t rows, std::vector<std::stri
   }
 }
 
+// For a standard carrier, before the planner has picked among its modes.
+void note_channels_alike_in_all_modes(const Scenario& scenario, std::vector<std::string>& notes) {
+  if (scenario.modes.size() < 2 || !scenario.coding.modes.empty()) return;
+  for (const Group& group : scenario.groups) {
+    if (!group.loss.modes.empty()) continue;
+    notes.push_back("group " + group.place_name() +
+                    ": without sinr_db, it loses no more in the fastest MCS or rate than in the "
+                    "slowest. If its losses were measured, leave the carrier only that one.");
+  }
+}
+
 void add_notes(const Scenario& scenario, std::vector<std::string>& notes) {
   if (const std::string met = profiles_met(scenario); !met.empty()) {
     notes.push_back(
@@ -211,6 +222,7 @@ LoadedScenario load_scenario(const ScenarioRequest& request, Scenario (*choose)(
   for (const std::size_t rows : video_lengths) note_rows(scenario, rows, loaded.notes);
   note_traces(scenario, loaded.notes);
   if (scenario.carrier && scenario.carrier->is_standard) {
+    note_channels_alike_in_all_modes(scenario, loaded.notes);
     read(document, [&](const Setting& root, Attachments& /*attachments*/) {
       open_packet_choice(root, request.assume_independent, scenario);
     });

@@ -24,7 +24,8 @@ void keep_only(std::uint8_t mode, Scenario& scenario) {
   std::ranges::fill(scenario.coding.modes, 0);
   const auto narrow = [&](std::shared_ptr<const Propagation>& its) {
     its = std::make_shared<const Propagation>(its->fading(), its->drift(), its->antennas(),
-                                              std::vector{*scenario.modes.front().code_rate});
+                                              std::vector{*scenario.modes.front().code_rate},
+                                              BandQuantiles(), its->spacing_khz());
   };
   for_each_channel(scenario, [&](LossModel& model) {
     const bool has_modes = !model.modes.empty();

@@ -78,6 +78,8 @@ Json keys_of(const RadioLink& radio) {
     if (!radio.propagation->has_chain())
       table["fading"].update(
           {{"profile", name_of(fading->profile)}, {"band_mhz", fading->band_mhz}});
+    if (const double khz = radio.propagation->spacing_khz(); khz > 0)
+      table["fading"]["spacing_khz"] = khz;
     if (!radio.open_profiles.empty()) table["fading"]["open_profile"] = true;
     // They would take each receiver a tenth of a second to work out.
     if (fading->profile != DelayProfile::kFlat)
@@ -155,6 +157,7 @@ Json document_of(const Video& video, std::size_t index) {
   };
   Json table{{"variation", stream.variation}, {"layering_overhead", video.layering_overhead}};
   if (video.capped) table.update({{"capped", true}, {"keep_bytes", video.keep_bytes}});
+  if (video.comes_in_chunks()) table["chunk_ms"] = video.chunk_ms;
   if (video.cap) table["cap"] = cap_document(*video.cap);
   if (!stream.name.empty()) table["name"] = stream.name;
   if (stream.renditions) table["renditions"] = true;
@@ -208,6 +211,7 @@ Json document_of(const Scenario& scenario) {
       table["stream"].push_back(document_of(video, stream));
   }
   if (scenario.spread_ms) table["spread_ms"] = *scenario.spread_ms;
+  if (scenario.early_slots) table["early_slots"] = *scenario.early_slots;
   if (scenario.modes.empty()) table["packet_bytes"] = scenario.packet_bytes;
   for (const Mode& mode : scenario.modes) {
     table["mode"].push_back({{"name", mode.name}, {"packet_bytes", mode.packet_bytes}});

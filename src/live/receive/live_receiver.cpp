@@ -64,6 +64,8 @@ void LiveReceiver::complain_of_silence() const {
   const char* cause =
       others(playout_.counts()) > others(counts_at_last_used_)
           ? "Other packets do, so the sender may have begun a new session: get its file again"
+      : playout_.verified() > 0
+          ? "The sender has ended, or the signal is lost. Only --timeout or Ctrl-C ends the wait"
           : "If the sender is on air, name the interface with --interface, and check its ttl. A "
             "network without multicast needs a unicast address in its --to";
   callbacks_.complain(

@@ -25,13 +25,20 @@ void Playout::hear(ByteView datagram, Instant now) {
   }
   const std::uint32_t slot = first_slot_in(packet->phase, timeline_.slots());
   if (slot >= timeline_.slots() || packet->segment <= last_closed_) return;
-  if (!is_trusted(*packet) && !held_.contains(packet->segment)) return;
+  const PacketHeader header = parse_header(datagram).value();
+  if (!is_trusted(*packet) && !held_.contains(packet->segment)) {
+    if (unvouched_.size() > window_) unvouched_.erase(unvouched_.begin());
+    unvouched_[packet->segment].add(header);
+    return;
+  }
 
   Held& held =
       held_.try_emplace(packet->segment, Held{now, {.segment = packet->segment}}).first->second;
-  held.report.packets = std::min(held.report.packets + 1, timeline_.slots());
+  if (const auto earlier = unvouched_.extract(packet->segment)) held.tally = earlier.mapped();
+  held.tally.add(header);
   if (is_trusted(*packet))
-    held.start = std::min(held.start, now - timeline_.start_of_slot(timeline_.run_slot({0, slot})));
+    held.hear_start(now - timeline_.start_of_slot(timeline_.run_slot({0, slot})),
+                    slot < timeline_.early_slots());
   if (layers.empty() || held.is_played || now > held.start + timeline_.deadline(0) + kGrace) return;
   held.report.rendition = layers.back().layer;
   held.report.decoded = now - held.start;
@@ -40,6 +47,13 @@ void Playout::hear(ByteView datagram, Instant now) {
     if (has_renditions_) held.layers.clear();
     held.layers.push_back(std::move(layer.bytes));
   }
+}
+
+// An encoder may be late with a segment's end, and its other packets are then late too.
+void Playout::Held::hear_start(Instant by, bool is_early) {
+  if (is_early && was_whole) return;
+  start = is_early || was_whole ? std::min(start, by) : by;
+  was_whole = !is_early;
 }
 
 // Where only layers are signed, nobody else sends. Yet one stray datagram must not end all play.
@@ -84,6 +98,8 @@ void Playout::close_first(Instant now, PlayoutNews& news) {
   auto first = held_.extract(held_.begin());
   Held& held = first.mapped();
   if (held.report.rendition > 0 && !held.is_played) play(held, now, news);
+  held.report.packets = std::min(held.tally.heard(), timeline_.slots());
+  held.report.packets_lost = held.tally.lost(timeline_.slots());
   if (last_closed_) held.report.unheard_before = first.key() - *last_closed_ - 1;
   last_closed_ = first.key();
   // It is no loss to miss what was on air before one listened.

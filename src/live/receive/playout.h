@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "layercast/decoder.h"
+#include "live/receive/packet_tally.h"
 #include "live/session.h"
 #include "os/clock.h"
 
@@ -30,6 +31,7 @@ struct ReceiveReport {
   std::uint32_t unheard_before = 0;
   std::uint32_t rendition = 0;  // 0 for none.
   std::uint32_t packets = 0;
+  std::uint32_t packets_lost = 0;  // By PacketTally.
   // From its start on air, if it has a rendition.
   Duration decoded{};
   Duration played{};
@@ -68,11 +70,15 @@ class Playout {
 
  private:
   struct Held {
+    void hear_start(Instant by, bool is_early);
+
     Instant start;
     ReceiveReport report;
+    PacketTally tally;
     std::vector<Bytes> layers;
     bool is_best = false;
     bool is_played = false;
+    bool was_whole = false;  // When some packet that has come was sent.
   };
 
   bool is_trusted(const HeardPacket& packet) const;
@@ -93,6 +99,8 @@ class Playout {
   bool has_renditions_;
   Instant listening_since_;
   std::map<std::uint32_t, Held> held_;
+  // What came for segments that nothing has vouched for yet.
+  std::map<std::uint32_t, PacketTally> unvouched_;
   std::uint64_t verified_ = 0;
   std::optional<std::uint32_t> newest_verified_;
   std::optional<std::uint32_t> last_closed_;

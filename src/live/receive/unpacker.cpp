@@ -29,6 +29,7 @@ Clip clip_in(ByteView transport_stream, Duration frame) {
   std::ranges::move(cutter.finish(), std::back_inserter(gops));
   if (gops.empty()) throw BadInput("it has no key frame");
   for (std::size_t next = 1; next < gops.size(); ++next) gops.front().append(std::move(gops[next]));
+  if (gops.front().units.size() == 1) gops.front().length = std::chrono::round<MediaTime>(frame);
   return std::move(gops.front());
 }
 

@@ -9,16 +9,22 @@ namespace layercast::inline live {
 
 using namespace std::chrono_literals;
 
-std::string key_frame_options(MediaTime segment) {
-  return fmt::format("-force_key_frames 'expr:gte(t,n_forced*{:g})'",
-                     std::chrono::duration<double>(segment).count());
+// By default the GOPs of x265 and MPEG-2 are open. Without the last option, the former forces no
+// key frame within 25 pictures of another, and the latter refuses to close them. Without the
+// 0.0001, rounding puts some key frames a picture late, which delays the segments after them.
+std::string key_frame_options(MediaTime segment, const MediaTrack& pictures) {
+  constexpr std::uint8_t kH264 = 0x1b;  // The types of later codecs are higher.
+  return fmt::format("-force_key_frames 'expr:gte(t+0.0001,n_forced*{:g})' -flags +cgop {}",
+                     std::chrono::duration<double>(segment).count(),
+                     pictures.type >= kH264 ? "-forced-idr 1" : "-sc_threshold 1e9");
 }
 
 Cutter::Cutter(std::string name, MediaTime segment, Complain complain)
     : name_(std::move(name)),
       segment_(segment),
       longest_gop_(segment * 3 / 2),
-      complain_(std::move(complain)) {}
+      complain_(std::move(complain)),
+      last_step_(segment) {}
 
 std::vector<Clip> Cutter::push(ByteView bytes) {
   constexpr std::uint64_t kMostStrayBytes = 32 << 10;
@@ -74,7 +80,8 @@ void Cutter::take_unit(MediaUnit unit) {
       complain("key frames",
                fmt::format("has no key frame for {} ms, but each segment of {} ms must begin with "
                            "one: give ffmpeg {}, or set segment_ms to the encoder's interval",
-                           longest_gop_ / 1ms, segment_ / 1ms, key_frame_options(segment_)),
+                           longest_gop_ / 1ms, segment_ / 1ms,
+                           key_frame_options(segment_, tracks_.value().front())),
                true);
     }
   }
@@ -90,15 +97,32 @@ void Cutter::take_unit(MediaUnit unit) {
   }
   unit.pts = time_between(open_->start, unit.pts);
   unit.dts = time_between(open_->start, unit.dts);
+  if (unit.is_picture() && unit.pts < 0s) {
+    complain("open GOPs",
+             "has open GOPs, so pictures are lost or damaged after each gap and each change of "
+             "quality: give ffmpeg " +
+                 key_frame_options(segment_, open_->tracks.front()),
+             false);
+  }
   open_->units.push_back(std::move(unit));
 }
 
-// A leap is another run of the encoder, whose pictures do not belong to the open GOP.
+// A leap is another run of the encoder, whose pictures do not belong to the open GOP. Or pictures
+// paused, and receivers close that gap, so its sound would be played over the pictures after it.
 void Cutter::follow_time(MediaTime dts) {
   const MediaTime step = time_between(last_dts_.value_or(dts), dts);
   if (!last_dts_ || step < 0s || step > longest_gop_) {
+    const std::size_t before = closed_.size();
     close();
+    if (closed_.size() > before) {
+      Clip& gop = closed_.back();
+      std::erase_if(gop.units, [&](const MediaUnit& unit) {
+        return !unit.is_picture() && unit.pts >= gop.length;
+      });
+    }
     without_key_since_ = dts;
+  } else if (step > 0s) {
+    last_step_ = step;
   }
   last_dts_ = dts;
 }
@@ -118,10 +142,11 @@ void Cutter::close(std::optional<MediaTime> next) {
     last_shown = std::max(last_shown, unit.pts);
     decoding_time = unit.dts - first->dts;
   }
-  const MediaTime own = last_shown + decoding_time / std::max<std::int64_t>(pictures - 1, 1);
+  const MediaTime own = last_shown + (pictures > 1 ? decoding_time / (pictures - 1) : last_step_);
   gop->length =
       std::clamp(next ? time_between(gop->start, *next) : own, MediaTime(1), 2 * longest_gop_);
   closed_.push_back(*std::move(gop));
+  has_broken_off_ = !next;
 }
 
 void Cutter::complain(const char* topic, const std::string& text, bool is_lasting) {

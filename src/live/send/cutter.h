@@ -10,8 +10,8 @@
 
 namespace layercast::inline live {
 
-// What to tell FFmpeg, so that each segment begins with a key frame.
-std::string key_frame_options(MediaTime segment);
+// What to tell FFmpeg, so that each segment begins with a key frame of a closed GOP.
+std::string key_frame_options(MediaTime segment, const MediaTrack& pictures);
 
 // Gives each group of pictures (GOP) with the sound that came meanwhile, as soon as the next key
 // frame begins. It takes any bytes, and holds at most one GOP.
@@ -23,8 +23,12 @@ class Cutter {
   Cutter(std::string name, MediaTime segment, Complain complain);
 
   std::vector<Clip> push(ByteView bytes);
-  // At the end of the stream.
+  // At the end of the stream, or of a part of it. It goes on at the next key frame.
   std::vector<Clip> finish();
+  // Whether the latest GOP ended with no key frame to go on from it.
+  bool has_broken_off() const { return has_broken_off_; }
+  // The GOP that it is in, as far as it has come.
+  const std::optional<Clip>& open_gop() const { return open_; }
 
  private:
   void take(std::vector<Demuxed> found);
@@ -45,6 +49,8 @@ class Cutter {
   std::optional<Clip> open_;
   std::size_t open_bytes_ = 0;
   std::optional<MediaTime> last_dts_;
+  MediaTime last_step_;  // Between two pictures.
+  bool has_broken_off_ = false;
   MediaTime without_key_since_{};
   std::vector<Clip> closed_;
 };

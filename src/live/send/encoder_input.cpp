@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <utility>
 
@@ -31,22 +32,43 @@ OpenInput open_input(const std::string& given) {
 }
 
 EncoderInput::EncoderInput(Loop& loop, const OpenInput& input, MediaTime segment, Complain complain,
-                           OnGops on_gops)
+                           std::function<void(InputNews)> on_news)
     : port_(loop, input.descriptor, input.name),
       is_udp_(input.is_udp),
+      is_file_(input.is_file),
+      shortest_stall_(std::max<Duration>(std::chrono::ceil<Duration>(segment * 3 / 2),
+                                         std::chrono::seconds(1))),
       cutter_(input.name, segment, std::move(complain)),
-      on_gops_(std::move(on_gops)) {}
+      on_news_(std::move(on_news)) {}
 
 void EncoderInput::read_on() {
   if (has_ended_ || std::exchange(is_waiting_, true)) return;
-  port_.when_readable([this] { read(); });
+  port_.when_readable([this] {
+    is_waiting_ = false;
+    read(BootClock::now());
+  });
 }
 
-void EncoderInput::read() {
-  is_waiting_ = false;
+// It reads first, since it may be this process that stood still.
+void EncoderInput::look(Instant now) {
+  if (!is_file_ && (has_ended_ || has_stalled(now))) read(now);
+}
+
+bool EncoderInput::has_stalled(Instant now) const {
+  return last_bytes_ && now - *last_bytes_ >= shortest_stall_;
+}
+
+void EncoderInput::read(Instant now) {
   const std::optional<ByteView> bytes = port_.read();
-  has_ended_ = bytes && bytes->empty() && !is_udp_;
-  on_gops_(has_ended_ ? cutter_.finish() : cutter_.push(bytes.value_or(ByteView())), has_ended_);
+  const bool had_ended = std::exchange(has_ended_, bytes && bytes->empty() && !is_udp_);
+  if (bytes && !bytes->empty()) {
+    last_bytes_ = now;
+    std::vector<Clip> gops = cutter_.push(*bytes);
+    on_news_({std::move(gops), cutter_.has_broken_off(), false});
+  } else if ((has_ended_ && !had_ended) || has_stalled(now)) {
+    last_bytes_.reset();
+    on_news_({cutter_.finish(), true, true});
+  }
 }
 
 }  // namespace layercast::inline live

@@ -15,20 +15,6 @@ using namespace std::chrono_literals;
 // How far a rendition may be ahead of the leader, or behind it, and still be known as that.
 constexpr MediaTime kMostApart = 10s;
 
-MediaTime length_of(const std::deque<Clip>& gops) {
-  MediaTime length{};
-  for (const Clip& gop : gops) length += gop.length;
-  return length;
-}
-
-std::size_t memory_of(const std::deque<Clip>& gops) {
-  std::size_t bytes = 0;
-  for (const Clip& gop : gops) {
-    for (const MediaUnit& unit : gop.units) bytes += sizeof unit + unit.bytes.size();
-  }
-  return bytes;
-}
-
 MediaTime picture_time_of(const Clip& gop) {
   return gop.length /
          std::max<std::int64_t>(std::ranges::count_if(gop.units, &MediaUnit::is_picture), 1);
@@ -40,6 +26,20 @@ MediaTime distance_between(MediaTime one, MediaTime other) {
 
 }  // namespace
 
+MediaTime Gatherer::Feed::length() const {
+  MediaTime sum{};
+  for (const Clip& gop : gops) sum += gop.length;
+  return sum;
+}
+
+std::size_t Gatherer::Feed::memory() const {
+  std::size_t bytes = 0;
+  for (const Clip& gop : gops) {
+    for (const MediaUnit& unit : gop.units) bytes += sizeof unit + unit.bytes.size();
+  }
+  return bytes;
+}
+
 Gatherer::Gatherer(std::size_t renditions, MediaTime segment, Complain complain)
     : segment_(segment),
       most_shift_(std::min<MediaTime>(segment * 9 / 20, 100ms)),
@@ -48,24 +48,43 @@ Gatherer::Gatherer(std::size_t renditions, MediaTime segment, Complain complain)
       complain_(std::move(complain)),
       feeds_(renditions) {}
 
+void Gatherer::hear(std::size_t rendition, Instant now) {
+  feeds_[rendition].last_heard = now;
+  feeds_[rendition].has_ended = false;
+}
+
 void Gatherer::add(std::size_t rendition, Clip gop, Instant now) {
+  hear(rendition, now);
   Feed& feed = feeds_[rendition];
   feed.last_gop = now;
-  feed.is_stopped = false;
+  feed.reached = gop.end();
+  feed.has_broken_off = false;
+  const Duration lag =
+      now - last_whole_ + std::chrono::round<Duration>(time_between(gop.end(), last_end_));
+  if (rendition < last_leader_ || lag <= kMostLagToReturn) feed.is_stopped = false;
   const MediaTime behind = time_between(gop.start, last_end_);
   const bool went_without_it = feed.misses > 0 && behind > most_shift_ && behind < kMostApart;
   if (went_without_it) return;
-  feed.gops.push_back(std::move(gop));
-  while (length_of(feed.gops) > 4 * segment_ + kMostApart ||
-         memory_of(feed.gops) > 2 * Cutter::kMaxGopBytes) {
+  feed.gops.push_back({std::move(gop), now});
+  while (feed.length() > 4 * segment_ + kMostApart || feed.memory() > 2 * Cutter::kMaxGopBytes)
     feed.gops.pop_front();
-  }
 }
 
-void Gatherer::end(std::size_t rendition) { feeds_[rendition].has_ended = true; }
+void Gatherer::break_off(std::size_t rendition) { feeds_[rendition].has_broken_off = true; }
+
+void Gatherer::end(std::size_t rendition) {
+  break_off(rendition);
+  feeds_[rendition].has_ended = true;
+}
 
 bool Gatherer::wants(std::size_t rendition) const {
-  return length_of(feeds_[rendition].gops) < 3 * segment_;
+  return feeds_[rendition].length() < 3 * segment_;
+}
+
+std::vector<const Clip*> Gatherer::held(std::size_t rendition) const {
+  std::vector<const Clip*> gops;
+  for (const Clip& gop : feeds_[rendition].gops) gops.push_back(&gop);
+  return gops;
 }
 
 bool Gatherer::is_finished() const {
@@ -77,12 +96,10 @@ std::optional<RenditionClips> Gatherer::take(Instant now) {
   std::size_t leader = 0;
   while (leader < feeds_.size() && !whole_segment_in(feeds_[leader])) ++leader;
   if (leader == feeds_.size()) return std::nullopt;
-  // A lower rendition that comes takes the lead, and the wait for the others begins again.
-  if (!waiting_since_ || leader != waiting_leader_) waiting_since_ = now;
-  waiting_leader_ = leader;
-  const Instant since = *waiting_since_;
 
   const Span led = whole_segment_in(feeds_[leader]).value();
+  const Instant since = feeds_[leader].gops[led.end - 1].came;
+  const MediaTrack pictures = feeds_[leader].gops[led.first].tracks.front();
   const MediaTime start = feeds_[leader].gops[led.first].start;
   const MediaTime end = feeds_[leader].gops[led.end - 1].end();
   const MediaTime picture = picture_time_of(feeds_[leader].gops[led.first]);
@@ -90,8 +107,10 @@ std::optional<RenditionClips> Gatherer::take(Instant now) {
   for (const Feed& feed : feeds_) {
     const std::size_t rendition = spans.size();
     if (spans.emplace_back(rendition == leader ? led : match(feed, start, end, picture))) continue;
-    if (rendition < leader ? may_yet_lead(feed, now, since)
-                           : now < since + kPatience && may_yet_join(feed, end)) {
+    if (!is_running(feed, feeds_[leader], since)) continue;
+    const bool is_patient = now < since + kPatience;
+    if (rendition < leader ? is_patient || may_yet_lead(feed, now)
+                           : is_patient && may_yet_join(feed, start, end)) {
       return std::nullopt;
     }
   }
@@ -101,13 +120,14 @@ std::optional<RenditionClips> Gatherer::take(Instant now) {
     if (const std::optional<Span> span = spans[rendition]) {
       clips[rendition] = cut_out(feeds_[rendition], *span);
     } else {
-      leave_out(rendition, end);
+      leave_out(rendition, end, pictures);
     }
   }
-  waiting_since_.reset();
+  last_leader_ = leader;
+  last_whole_ = since;
   last_end_ = end;
-  const bool is_last = feeds_[leader].has_ended && feeds_[leader].gops.empty();
-  if (!is_last) count_length(time_between(start, end));
+  const bool is_last = feeds_[leader].has_broken_off && feeds_[leader].gops.empty();
+  if (!is_last) count_length(time_between(start, end), pictures);
   make_alike(clips, leader);
   return clips;
 }
@@ -120,7 +140,7 @@ std::optional<Gatherer::Span> Gatherer::whole_segment_in(const Feed& feed) const
   for (std::size_t end = 1; end <= feed.gops.size(); ++end) {
     length += feed.gops[end - 1].length;
     const bool breaks_off =
-        end < feed.gops.size() ? !feed.gops[end - 1].leads_to(feed.gops[end]) : feed.has_ended;
+        end < feed.gops.size() ? !feed.gops[end - 1].leads_to(feed.gops[end]) : feed.has_broken_off;
     if (length >= segment_ || breaks_off) return Span{0, end};
   }
   return std::nullopt;
@@ -147,17 +167,26 @@ std::optional<Gatherer::Span> Gatherer::match(const Feed& feed, MediaTime start,
   return best;
 }
 
-// However far behind it is, as long as its GOPs keep coming.
-bool Gatherer::may_yet_lead(const Feed& feed, Instant now, Instant since) const {
+// One that has given nothing yet may be filling its lookahead.
+bool Gatherer::is_running(const Feed& feed, const Feed& leader, Instant since) {
   if (feed.has_ended || feed.is_stopped) return false;
-  const auto longest_gop = std::chrono::ceil<Duration>(segment_ * 3 / 2);
-  return now < since + kPatience ||
-         (feed.last_gop && now < *feed.last_gop + longest_gop + kPatience);
+  return !feed.last_heard ||
+         leader.last_heard < std::max(since, *feed.last_heard) + kLongestSilence;
 }
 
-bool Gatherer::may_yet_join(const Feed& feed, MediaTime end) const {
-  if (feed.has_ended || feed.is_stopped) return false;
-  return feed.gops.empty() || time_between(end, feed.gops.back().end()) < most_shift_;
+// However far behind it is, as long as its GOPs keep coming.
+bool Gatherer::may_yet_lead(const Feed& feed, Instant now) const {
+  return feed.last_gop &&
+         now < *feed.last_gop + std::chrono::ceil<Duration>(2 * segment_) + kLongestSilence;
+}
+
+bool Gatherer::may_yet_join(const Feed& feed, MediaTime start, MediaTime end) const {
+  if (!feed.gops.empty() && time_between(end, feed.gops.back().end()) >= most_shift_) return false;
+  const bool is_within_it = feed.reached && time_between(start, *feed.reached) > most_shift_ &&
+                            time_between(*feed.reached, end) > 0s;
+  return !is_within_it || std::ranges::any_of(feed.gops, [&](const Clip& gop) {
+    return distance_between(gop.start, start) <= most_shift_;
+  });
 }
 
 Clip Gatherer::cut_out(Feed& feed, Span span) {
@@ -169,7 +198,7 @@ Clip Gatherer::cut_out(Feed& feed, Span span) {
   return clip;
 }
 
-void Gatherer::leave_out(std::size_t rendition, MediaTime end) {
+void Gatherer::leave_out(std::size_t rendition, MediaTime end, const MediaTrack& pictures) {
   Feed& feed = feeds_[rendition];
   std::erase_if(feed.gops,
                 [&](const Clip& gop) { return time_between(gop.start, end) > most_shift_; });
@@ -180,8 +209,8 @@ void Gatherer::leave_out(std::size_t rendition, MediaTime end) {
       {fmt::format("rendition {} missing", rendition + 1),
        fmt::format("rendition {} is left out: it has stopped, it is over {} ms behind a lower "
                    "one, or its key frames are at other times. Make all renditions with one "
-                   "ffmpeg, and give each the same -preset, -tune and {}",
-                   rendition + 1, kPatience / 1ms, key_frame_options(segment_))});
+                   "ffmpeg, and give each -tune zerolatency {}",
+                   rendition + 1, kMostLagToReturn / 1ms, key_frame_options(segment_, pictures))});
 }
 
 void Gatherer::make_alike(RenditionClips& clips, std::size_t leader) {
@@ -207,14 +236,14 @@ void Gatherer::make_alike(RenditionClips& clips, std::size_t leader) {
   }
 }
 
-void Gatherer::count_length(MediaTime length) {
+void Gatherer::count_length(MediaTime length, const MediaTrack& pictures) {
   const bool is_too_long = length > segment_ + std::max(most_credit_, segment_ / 8);
   credit_ = std::clamp(credit_ + length - segment_ + segment_ / 100, MediaTime(), most_credit_);
   if (!is_too_long) return;
   complain_({"segment length",
              fmt::format("a segment of {} ms got {} ms of video, since no key frame was where it "
                          "should end: give ffmpeg {}",
-                         segment_ / 1ms, length / 1ms, key_frame_options(segment_))});
+                         segment_ / 1ms, length / 1ms, key_frame_options(segment_, pictures))});
 }
 
 }  // namespace layercast::inline live

@@ -20,13 +20,23 @@ using RenditionClips = std::vector<std::optional<Clip>>;
 
 class Gatherer {
  public:
-  // How long a segment waits for a rendition above its leader.
-  static constexpr Duration kPatience = std::chrono::milliseconds(500);
+  // How long a segment waits for a rendition above its leader. Encoders hold a picture for each of
+  // their threads, and have more of those for larger pictures.
+  static constexpr Duration kPatience = std::chrono::seconds(3);
+  // One that was left out is awaited again only if it is no further behind than this.
+  static constexpr Duration kMostLagToReturn = std::chrono::milliseconds(2500);
+  // One that gives no byte for so long, while the leader does, has stopped. A wait of this length
+  // makes the pacer skip nothing.
+  static constexpr Duration kLongestSilence = std::chrono::milliseconds(250);
 
   Gatherer(std::size_t renditions, MediaTime segment, Complain complain);
 
-  // Renditions count from 0 here.
+  // Renditions count from 0 here. This one's encoder has given some bytes.
+  void hear(std::size_t rendition, Instant now);
   void add(std::size_t rendition, Clip gop, Instant now);
+  // Nothing will go on from its latest GOP.
+  void break_off(std::size_t rendition);
+  // Nor does anybody wait for it, until it is heard again.
   void end(std::size_t rendition);
 
   // Ask again as time passes, since it gives up on a rendition that does not come.
@@ -35,13 +45,25 @@ class Gatherer {
   // False once it holds enough of that one for the next segment. A file need not be read further.
   bool wants(std::size_t rendition) const;
   bool is_finished() const;
+  // Its GOPs that are in no segment yet, until the next call that changes anything.
+  std::vector<const Clip*> held(std::size_t rendition) const;
 
  private:
+  struct Gop : Clip {
+    Instant came;
+  };
   struct Feed {
-    std::deque<Clip> gops;
+    MediaTime length() const;
+    std::size_t memory() const;
+
+    std::deque<Gop> gops;
+    std::optional<Instant> last_heard;
+    // When its latest GOP came, and where that ended.
     std::optional<Instant> last_gop;
+    std::optional<MediaTime> reached;
+    bool has_broken_off = false;
     bool has_ended = false;
-    // It was missing from the latest segment, and has given nothing since. Nobody waits for it.
+    // It was missing from the latest segment, and has not kept up since. Nobody waits for it.
     bool is_stopped = false;
     std::uint32_t misses = 0;  // In a row.
   };
@@ -55,12 +77,14 @@ class Gatherer {
   // For a leader with these times, and this time between two pictures.
   std::optional<Span> match(const Feed& feed, MediaTime start, MediaTime end,
                             MediaTime picture) const;
-  bool may_yet_lead(const Feed& feed, Instant now, Instant since) const;
-  bool may_yet_join(const Feed& feed, MediaTime end) const;
+  // The leader's segment has been whole `since` then.
+  static bool is_running(const Feed& feed, const Feed& leader, Instant since);
+  bool may_yet_lead(const Feed& feed, Instant now) const;
+  bool may_yet_join(const Feed& feed, MediaTime start, MediaTime end) const;
   static Clip cut_out(Feed& feed, Span span);
-  void leave_out(std::size_t rendition, MediaTime end);
+  void leave_out(std::size_t rendition, MediaTime end, const MediaTrack& pictures);
   void make_alike(RenditionClips& clips, std::size_t leader);
-  void count_length(MediaTime length);
+  void count_length(MediaTime length, const MediaTrack& pictures);
 
   MediaTime segment_;
   // FFmpeg shifts each output's timestamps by its own codecs' delay.
@@ -70,8 +94,9 @@ class Gatherer {
   MediaTime credit_;
   Complain complain_;
   std::vector<Feed> feeds_;
-  std::optional<Instant> waiting_since_;
-  std::size_t waiting_leader_ = 0;
+  // Of the latest segment.
+  std::size_t last_leader_ = 0;
+  Instant last_whole_;
   MediaTime last_end_{};
 };
 

@@ -15,7 +15,8 @@ Rulings::Rulings(const RunSettings& settings, const Holdings& holdings,
     : settings_(settings),
       supervisors_(holdings, records.incarnations),
       formats_(records.formats),
-      absences_(settings, holdings, records.incarnations, records.readings) {
+      absences_(settings, holdings, records.incarnations, records.readings),
+      previews_(settings, records.incarnations) {
   if (!formats_.empty() && *formats_.begin() >= kFormatOf06) {
     lost_.emplace(settings, holdings, records.incarnations, absences_.gaps(),
                   [&](std::uint32_t segment) { return consult(segment).towers.sightings; });
@@ -68,6 +69,7 @@ SegmentOutcomes Rulings::on(std::uint32_t segment, SegmentClaims claims,
       return {.segment = segment, .hosts = std::vector<HostOutcomes>(settings_.hosts)};
     }
   }
+  previews_.add_to(claims.batches, segment);
   const StandIns stand_ins(settings_.assignment(), claims.batches);
   SegmentOutcomes outcomes =
       merge(settings_, segment, std::move(claims.batches), absences_.gaps(), while_down);

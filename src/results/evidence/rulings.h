@@ -12,6 +12,7 @@
 
 #include "results/evidence/absences.h"
 #include "results/evidence/lost_hosts.h"
+#include "results/evidence/previews.h"
 #include "results/evidence/supervisors_word.h"
 #include "results/outcomes/merge.h"
 
@@ -64,6 +65,7 @@ class Rulings {
   std::set<int> formats_;  // Of the records.
   Absences absences_;
   std::optional<LostHosts> lost_;
+  Previews previews_;
   std::uint32_t segments_reported_ = 0;
   // Some report shows that the run lasted for so many segments.
   std::uint32_t segments_come_ = absences_.segments_recorded();

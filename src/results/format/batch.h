@@ -151,6 +151,17 @@ struct Incarnation {
     // of them, its clock had leapt ahead.
     Range sealed_ahead;
 
+    // What its batch of a segment was going to say. See previews.h.
+    struct Preview {
+      std::uint32_t segment = 0;
+      std::vector<Outcome> outcomes;
+      std::vector<Guests> guests;
+      std::vector<PlanDigest> plans_heard;
+
+      bool operator==(const Preview&) const = default;
+    };
+    std::optional<Preview> preview;
+
     bool operator==(const Mark&) const = default;
   };
   std::optional<Mark> mark;

@@ -74,8 +74,14 @@ std::vector<Outcome> unpack_outcomes(const wire::SealedBatch& sealed) {
   require(largest_of(absences) <= static_cast<std::uint8_t>(Absence::kCutOff));
   require(absences.empty() || absences.size() == codes.size());
 
+  // Looking one up is several times as fast as dividing.
+  static constexpr auto kByCode = [] {
+    std::array<Outcome, kOutcomeCodes> all;
+    for (std::size_t code = 0; code < all.size(); ++code) all[code] = outcome_of(code);
+    return all;
+  }();
   std::vector<Outcome> outcomes(codes.size());
-  std::ranges::transform(codes, outcomes.begin(), outcome_of);
+  std::ranges::transform(codes, outcomes.begin(), [](std::uint8_t code) { return kByCode[code]; });
   for (std::size_t seat = 0; seat < absences.size(); ++seat) {
     outcomes[seat].absent = static_cast<Absence>(absences[seat]);
   }
@@ -291,6 +297,13 @@ Incarnation unseal_incarnation(const Report& report) {
     }
     require(mark.sealed_ahead_begin() <= mark.sealed_ahead_end());
     incarnation.mark->sealed_ahead = {mark.sealed_ahead_begin(), mark.sealed_ahead_end()};
+    if (mark.has_preview()) {
+      const auto& plans = mark.preview().plans_heard();
+      incarnation.mark->preview = {mark.previewed_segment(),
+                                   unpack_outcomes(mark.preview()),
+                                   unpack_guests(mark.preview()),
+                                   {plans.begin(), plans.end()}};
+    }
     if (mark.has_holdup()) {
       const auto& holdup = mark.holdup();
       require(holdup.from_ns() <= holdup.to_ns());
@@ -426,6 +439,13 @@ Report seal(const Incarnation& incarnation) {
     }
     sealed.mutable_mark()->set_sealed_ahead_begin(mark->sealed_ahead.begin);
     sealed.mutable_mark()->set_sealed_ahead_end(mark->sealed_ahead.end);
+    if (const auto& preview = mark->preview) {
+      sealed.mutable_mark()->set_previewed_segment(preview->segment);
+      auto& stored = *sealed.mutable_mark()->mutable_preview();
+      pack(preview->outcomes, stored);
+      for (const Guests& guests : preview->guests) pack(guests, *stored.add_guests());
+      stored.mutable_plans_heard()->Add(preview->plans_heard.begin(), preview->plans_heard.end());
+    }
     if (const auto& holdup = mark->holdup) {
       auto& stored = *sealed.mutable_mark()->mutable_holdup();
       stored.set_host(holdup->host);

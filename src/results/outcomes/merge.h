@@ -16,6 +16,11 @@
 
 namespace layercast::inline results {
 
+// Nothing but its channel stopped the phone.
+constexpr bool is_unharmed(Outcome outcome) {
+  return outcome.absent == Absence::kPresent && outcome.cause <= Cause::kRank;
+}
+
 struct HostOutcomes {
   // By seat. Empty if the host's segment is unreported.
   std::vector<Outcome> seats;
@@ -30,6 +35,8 @@ struct HostOutcomes {
   bool is_lost = false;
   // It owes its own batch, even if stand-ins have reported every seat.
   bool is_awaited = false;
+  // Every seat is reported and unharmed, so who looks for harm can pass over them.
+  bool is_known_unharmed = false;
   RangeSet children;       // See Batch.
   RangeSet crashed_seats;  // With their receiver, or with the host.
   CountedBatches counted;

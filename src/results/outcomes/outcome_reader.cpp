@@ -108,6 +108,9 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
     } else if (host.is_lost && (is_given_up || inquest_damaged_)) {
       host.unreport_gap();
     }
+    host.is_known_unharmed =
+        host.is_wholly_reported() &&
+        std::ranges::all_of(host.seats, [](Outcome outcome) { return is_unharmed(outcome); });
   }
   return outcomes;
 }

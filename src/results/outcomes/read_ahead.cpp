@@ -3,12 +3,17 @@
 #include <algorithm>
 
 #include "core/base/bytes.h"
+#include "os/machine.h"
 
 namespace layercast::inline results {
 namespace {
 
-// More would only wait for the thread that takes the segments.
-constexpr std::size_t kMaxReaders = 4;
+// More would only wait for those who take the segments, who are many only for a large crowd.
+std::size_t most_readers(std::uint32_t phones) {
+  const auto cores = static_cast<std::size_t>(this_machine().cores);
+  return std::clamp<std::size_t>(std::min<std::size_t>(phones >> 16, cores / 2), 4, 12);
+}
+
 // A chunk is worth starting a thread for, and holds a few megabytes.
 constexpr std::uint32_t kChunkOutcomes = 1 << 19;
 constexpr std::uint32_t kMaxChunkSegments = 256;
@@ -23,7 +28,8 @@ ReadAhead::ReadAhead(const RunDirectory& run, Extent extent) {
   chunk_segments_ = std::clamp(kChunkOutcomes / scenario.phones(), 1U, kMaxChunkSegments);
   if (extent == Extent::kWholeRun) {
     const std::size_t chunks = divide_up(segments_, chunk_segments_);
-    while (readers_.size() < std::min(chunks, kMaxReaders)) readers_.emplace_back(run);
+    const std::size_t readers = std::min(chunks, most_readers(scenario.phones()));
+    while (readers_.size() < readers) readers_.emplace_back(run);
   }
   while (chunks_.size() < readers_.size()) start_chunk();
 }

@@ -18,6 +18,7 @@ void Replays::add(const SegmentOutcomes& outcomes, const std::optional<Plan>& pl
   ReplayJob job{.segment = outcomes.segment};
   std::optional<ReplayedSegment> stored;
   for (std::uint32_t host = 0; host < outcomes.hosts.size(); ++host) {
+    if (outcomes.hosts[host].is_known_unharmed) continue;
     const std::vector<Outcome>& seats = outcomes.hosts[host].seats;
     for (std::uint32_t seat = 0; seat < seats.size(); ++seat) {
       const bool is_present = seats[seat].absent == Absence::kPresent;

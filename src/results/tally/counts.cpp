@@ -16,7 +16,7 @@ std::uint64_t sum_of(std::span<const std::uint64_t> counts) {
 }
 
 void CauseCounts::add(const CauseCounts& other) {
-  std::ranges::transform(by_cause, other.by_cause, by_cause.begin(), std::plus{});
+  add_each(by_cause, other.by_cause);
   not_sent += other.not_sent;
   corrupted += other.corrupted;
 }
@@ -26,7 +26,7 @@ std::uint64_t CauseCounts::by_channel() const {
 }
 
 void Counts::add(const Counts& other) {
-  std::ranges::transform(layers, other.layers, layers.begin(), std::plus{});
+  add_each(layers, other.layers);
   reached += other.reached;
   written_off += other.written_off;
   absent += other.absent;

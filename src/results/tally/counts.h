@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -59,6 +60,11 @@ struct Counts {
 };
 
 std::uint64_t sum_of(std::span<const std::uint64_t> counts);
+
+template <typename Numbers>
+void add_each(Numbers& sums, const Numbers& more) {
+  std::ranges::transform(sums, more, sums.begin(), std::plus{});
+}
 
 using NamedCounts = std::vector<std::pair<std::string_view, std::uint64_t>>;
 

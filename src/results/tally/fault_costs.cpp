@@ -14,11 +14,6 @@ constexpr Duration kSealingAndNotice = std::chrono::seconds(2);
 // A fault itself, its partners that are named, and one to show that there are more.
 constexpr std::size_t kFaultsKept = kPartnersNamed + 2;
 
-template <typename Numbers>
-void add_each(Numbers& sums, const Numbers& more) {
-  std::ranges::transform(sums, more, sums.begin(), std::plus{});
-}
-
 }  // namespace
 
 Duration end_of(const NodeEvent& fault) {
@@ -34,13 +29,14 @@ std::uint64_t FaultCost::all_missed() const {
 
 FaultCosts::FaultCosts(const RunSettings& settings, const Bands& bands,
                        std::span<const NodeEvent> log, const std::set<std::uint32_t>& written_off,
-                       Extent extent, std::uint32_t aired)
+                       Extent extent, std::uint32_t aired, int format)
     : scenario_(settings.scenario),
       bands_(bands),
       log_(log),
       written_off_(written_off),
       extent_(extent),
       aired_(aired),
+      sets_doubt_apart_(format > kFormatOf07),
       episodes_(settings.hosts),
       lacks_slots_(settings.hosts) {
   for (std::size_t number = 0; number < log.size(); ++number) {
@@ -59,11 +55,11 @@ void FaultCosts::add(const SegmentOutcomes& outcomes, const SentLayers& sent, bo
   }
   for (std::uint32_t host = 0; host < outcomes.hosts.size(); ++host) {
     const HostOutcomes& its = outcomes.hosts[host];
+    if (its.is_known_unharmed) continue;
     const std::span seats = its.seats;
     for (std::size_t seat = 0; seat < seats.size(); ++seat) {
       const Outcome outcome = seats[seat];
-      if (outcome.absent == Absence::kPresent && outcome.cause <= Cause::kRank) continue;
-      if (!its.is_reported(seat)) continue;
+      if (is_unharmed(outcome) || !its.is_reported(seat)) continue;
       const Band& band = bands_.of_seat(host, seat);
       const std::optional<Harm> harm =
           harm_in(outcome, its.crashed_seats.contains(seat), band, sent);
@@ -104,6 +100,7 @@ std::optional<FaultCosts::Harm> FaultCosts::harm_in(Outcome outcome, bool has_cr
       break;
   }
   if (sent.is_ceiling(scenario_.groups[band.group], outcome.layer)) return std::nullopt;
+  if (outcome.cause == Cause::kInDoubt && sets_doubt_apart_) return kInDoubt;
   if (outcome.cause != Cause::kFailed) return outcome.cause == Cause::kOffAir ? kOffAir : kLate;
   // A channel that corrupts packets fails verification by itself.
   return !has_crashed && corrupts(scenario_, band.group, segment_) ? std::nullopt
@@ -140,7 +137,7 @@ FaultNumbers FaultCosts::blame(Harm harm, std::uint32_t host) {
   // A host that was late already needs no fault to be late.
   if (harm == kLate && going_on(before) && before.faults->empty()) return {};
   FaultNumbers faults = of_the_host({});
-  if (faults.empty() && (harm == kOffAir || harm == kLate)) {
+  if (faults.empty() && (harm == kOffAir || harm == kLate || harm == kInDoubt)) {
     if (!of_the_air_) of_the_air_ = of_the_air();
     faults = *of_the_air_;
   }
@@ -151,7 +148,8 @@ FaultNumbers FaultCosts::blame(Harm harm, std::uint32_t host) {
     std::erase_if(faults, [&](std::size_t fault) { return !can_do(log_[fault], harm); });
   }
   if (!faults.empty()) return faults;
-  if (harm != kLate) return of_the_host(kSealingAndNotice);
+  if (harm != kLate) faults = of_the_host(kSealingAndNotice);
+  if (!faults.empty() || (harm != kLate && harm != kInDoubt)) return faults;
 
   // A host that recovers from any harm may lack slots a little longer.
   const auto other = std::ranges::find_if(episodes_[host], going_on);
@@ -169,7 +167,7 @@ bool FaultCosts::holds_up_reports(const NodeEvent& fault) const {
 
 bool FaultCosts::can_do(const NodeEvent& fault, Harm harm) const {
   if (harm == kOffAir) return false;
-  if (harm == kLate || fault.what == "unreachable") return true;
+  if (harm == kLate || harm == kInDoubt || fault.what == "unreachable") return true;
   if (harm == kUnreported && holds_up_reports(fault)) return true;
   if (fault.what == "pause") return harm == kPaused;
   if (fault.what == "cut") return harm == kCutOff;

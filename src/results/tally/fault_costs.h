@@ -12,6 +12,7 @@
 //   missed, feed   any fault of its host; or else as for off_air; or else, if the host lacked
 //   slots,
 //                  any fault of a relay above it
+//   in_doubt       the same; or else a fault of its host before it could have reported
 //
 // A host that was only seen to be unreachable fits every kind. The fault must overlap the time from
 // the segment's start to its deadline, or the harm must have gone on without a break since it did.
@@ -75,7 +76,8 @@ class FaultCosts {
   // Keeps references to all. `aired` is one past the last segment of which any node left a report.
   // If that is short of the run's length, the run ended early.
   FaultCosts(const RunSettings& settings, const Bands& bands, std::span<const NodeEvent> log,
-             const std::set<std::uint32_t>& written_off, Extent extent, std::uint32_t aired);
+             const std::set<std::uint32_t>& written_off, Extent extent, std::uint32_t aired,
+             int format);
 
   // Takes the segments in order, from 0. What one lacks because the run `was_cut_short` needs no
   // other explanation, and gets none if RunEnd calls it unfinished.
@@ -95,6 +97,7 @@ class FaultCosts {
     kUnreported,
     kOffAir,
     kLate,
+    kInDoubt,
     kHarms
   };
 
@@ -129,6 +132,7 @@ class FaultCosts {
   const std::set<std::uint32_t>& written_off_;
   Extent extent_;
   std::uint32_t aired_;
+  bool sets_doubt_apart_;  // Runs of earlier releases keep their costs.
   std::map<std::string, FaultNumbers> by_node_;
   std::uint32_t segment_ = 0;
   std::optional<FaultNumbers> of_the_air_;  // In that segment, once a host has asked.

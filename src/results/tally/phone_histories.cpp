@@ -36,18 +36,18 @@ PhoneHistories::PhoneHistories(const Scenario& scenario, const Bands& bands, std
 
 // show(seat, shown last, decoded) gives the layer shown. After an absence, kAway is above any
 // layer, so the player starts with all that it has.
-void PhoneHistories::add_shown(std::uint32_t host, std::span<const Outcome> seats,
-                               const auto& show) {
+void PhoneHistories::add_shown(std::uint32_t host, std::size_t first_seat,
+                               std::span<const Outcome> outcomes, const auto& show) {
   OfHost& phones = hosts_[host];
-  const std::uint32_t segment = phones.segments++;
+  const std::uint32_t segment = segments_;
   // As spans, so that a write to one byte need not reload the others' addresses.
   const std::span last_layers(phones.last_layers);
   const std::span switches(phones.switches);
   const std::span troubles(phones.troubles);
   const std::span bands = bands_.all();
   const std::span numbers = bands_.of_host(host);
-  for (std::size_t seat = 0; seat < seats.size(); ++seat) {
-    const Outcome outcome = seats[seat];
+  for (std::size_t seat = first_seat; seat < first_seat + outcomes.size(); ++seat) {
+    const Outcome outcome = outcomes[seat - first_seat];
     if (outcome.absent != Absence::kPresent) {
       last_layers[seat] = kAway;
       ++troubles[seat].away;
@@ -55,35 +55,38 @@ void PhoneHistories::add_shown(std::uint32_t host, std::span<const Outcome> seat
     }
     const std::uint8_t last = last_layers[seat];
     const std::uint8_t on_screen = show(seat, last, outcome.layer);
-    switches[seat] += last != kAway && last != on_screen ? 1 : 0;
+    switches[seat] += static_cast<int>(last != kAway) & static_cast<int>(last != on_screen);
     last_layers[seat] = on_screen;
     if (outcome.layer < bands[numbers[seat]].needs) troubles[seat].misses.add(segment);
     if (on_screen == 0) troubles[seat].stalls.add(segment);
   }
 }
 
-void PhoneHistories::add(std::uint32_t host, std::span<const Outcome> seats) {
+void PhoneHistories::add(std::uint32_t host, std::size_t first_seat,
+                         std::span<const Outcome> outcomes) {
   const std::span ready(hosts_[host].ready);
   if (ready.empty()) {
-    add_shown(host, seats, [](std::size_t, std::uint8_t, std::uint8_t decoded) { return decoded; });
+    add_shown(host, first_seat, outcomes,
+              [](std::size_t, std::uint8_t, std::uint8_t decoded) { return decoded; });
     return;
   }
-  const Playback playback(scenario_, hosts_[host].segments);
-  const LayerSizes sizes = layer_sizes(scenario_, hosts_[host].segments);
+  const Playback playback(scenario_, segments_);
+  const LayerSizes sizes = layer_sizes(scenario_, segments_);
   const std::span numbers = bands_.of_host(host);
-  add_shown(host, seats, [&](std::size_t seat, std::uint8_t last, std::uint8_t decoded) {
-    const std::uint8_t on_screen =
-        playback.shown(last, decoded, ready.subspan(seat * sizes.size(), sizes.size()));
-    for (std::size_t layer = on_screen; layer < decoded; ++layer) {
-      const Group& group = scenario_.groups[bands_.all()[numbers[seat]].group];
-      unshown_bytes_[numbers[seat]] += sizes[scenario_.video.streams[group.stream].first + layer];
-    }
-    return on_screen;
-  });
-}
-
-void PhoneHistories::add_alike(std::uint32_t host, Outcome outcome) {
-  add(host, std::vector(bands_.of_host(host).size(), outcome));
+  std::vector<std::uint64_t> unshown(unshown_bytes_.size());
+  add_shown(
+      host, first_seat, outcomes, [&](std::size_t seat, std::uint8_t last, std::uint8_t decoded) {
+        const std::uint8_t on_screen =
+            playback.shown(last, decoded, ready.subspan(seat * sizes.size(), sizes.size()));
+        for (std::size_t layer = on_screen; layer < decoded; ++layer) {
+          const Group& group = scenario_.groups[bands_.all()[numbers[seat]].group];
+          unshown[numbers[seat]] += sizes[scenario_.video.streams[group.stream].first + layer];
+        }
+        return on_screen;
+      });
+  for (std::size_t band = 0; band < unshown.size(); ++band) {
+    if (unshown[band] > 0) unshown_bytes_[band] += unshown[band];
+  }
 }
 
 void PhoneHistories::follow_movers() {
@@ -92,10 +95,10 @@ void PhoneHistories::follow_movers() {
     OfHost& phones = hosts_[host];
     const auto known = left_.extract({bands_.of_seat(host, seat).group, phone});
     LeftBehind there = known ? known.mapped() : LeftBehind();
-    there.troubles.away += phones.segments - there.since;
+    there.troubles.away += segments_ - there.since;
     there.troubles.stalls.go_on_from(phones.troubles[seat].stalls);
     left_[{from, phone}] = {std::exchange(phones.troubles[seat], there.troubles),
-                            std::exchange(phones.switches[seat], there.switches), phones.segments};
+                            std::exchange(phones.switches[seat], there.switches), segments_};
   }
 }
 
@@ -107,7 +110,7 @@ void PhoneHistories::for_each_in(
       if (const Band& band = bands_.of_seat(host, seat); band.group == group) {
         const OfHost& phones = hosts_[host];
         const Troubles& troubles = phones.troubles[seat];
-        visit(phone, {band, phones.segments - troubles.away, troubles.misses, troubles.stalls,
+        visit(phone, {band, segments_ - troubles.away, troubles.misses, troubles.stalls,
                       phones.switches[seat]});
       } else if (const auto left = left_.find({group, phone}); left != left_.end()) {
         const auto& [troubles, switches, since] = left->second;

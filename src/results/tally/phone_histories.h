@@ -1,6 +1,7 @@
 // What each phone has been through, in a few numbers however long the run is.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -56,9 +57,9 @@ class PhoneHistories {
   // Keeps references to the scenario and the bands.
   PhoneHistories(const Scenario& scenario, const Bands& bands, std::uint32_t hosts);
 
-  // Each host gets one of these two for each segment, in order from 0.
-  void add(std::uint32_t host, std::span<const Outcome> seats);
-  void add_alike(std::uint32_t host, Outcome outcome);
+  // Each seat is added once for each segment, in order from 0. Threads may add different ones.
+  void add(std::uint32_t host, std::size_t first_seat, std::span<const Outcome> outcomes);
+  void end_segment() { ++segments_; }
 
   // Before each segment's outcomes, once the bands have turned to it.
   void follow_movers();
@@ -90,17 +91,18 @@ class PhoneHistories {
     std::vector<Troubles> troubles;
     // For each seat and layer, as Playback needs it. Empty if the player shows all that it has.
     std::vector<std::uint32_t> ready;
-    std::uint32_t segments = 0;
   };
 
-  void add_shown(std::uint32_t host, std::span<const Outcome> seats, const auto& show);
+  void add_shown(std::uint32_t host, std::size_t first_seat, std::span<const Outcome> outcomes,
+                 const auto& show);
 
   const Scenario& scenario_;
   const Bands& bands_;
   std::vector<OfHost> hosts_;
+  std::uint32_t segments_ = 0;
   // By group and phone.
   std::map<std::pair<std::size_t, std::uint32_t>, LeftBehind> left_;
-  std::vector<std::uint64_t> unshown_bytes_;
+  std::vector<std::atomic<std::uint64_t>> unshown_bytes_;
 };
 
 }  // namespace layercast::inline results

@@ -82,10 +82,8 @@ double failure_at_sizes(const Scenario& scenario, const Group& group, const Plan
   for (std::size_t index = ladder.first_needed_for(group.target_layer);
        index < ladder.in_plan(group.target_layer); ++index) {
     LayerAllocation& layer = allocation.layers[index];
-    layer.source_packets = divide_up(sizes[index], scenario.packet_bytes_in(layer.mode));
+    layer = layer.with_sources(divide_up(sizes[index], scenario.packet_bytes_in(layer.mode)));
     if (layer.source_packets > layer.packets) return 1;
-    if (const auto* shuffled = std::get_if<ShuffledCode>(&layer.code))
-      layer.code = shuffled_code(layer.source_packets, layer.packets, shuffled->sturdy);
   }
   const Broadcast broadcast(scenario.timeline(), allocation, ladder);
   return 1 - reach_of(scenario, group, broadcast).chance.back();

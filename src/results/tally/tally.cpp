@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/base/bytes.h"
+#include "core/base/parallel.h"
 #include "core/scenario/source.h"
 #include "results/tally/correlation.h"
 
@@ -47,11 +48,11 @@ const BandTally& GroupTally::worst_band() const {
                        [](const Band& band) { return !band.is_empty(); });
 }
 
-Tally::Tally(const RunSettings& settings, const Bands& bands, std::set<std::uint32_t> written_off)
+Tally::Tally(const RunSettings& settings, const Bands& bands, std::set<std::uint32_t> written_off,
+             std::size_t threads)
     : scenario_(settings.scenario),
       bands_(bands),
       written_off_(std::move(written_off)),
-      cells_(bands.all().size()),
       band_counts_(bands.all().size()),
       histories_(settings.scenario, bands, settings.hosts),
       events_(settings, bands) {
@@ -59,20 +60,51 @@ Tally::Tally(const RunSettings& settings, const Bands& bands, std::set<std::uint
   for (std::size_t group = 0; group < scenario_.groups.size(); ++group) {
     samples_.emplace_back(correlation_of(scenario_, group));
   }
+  share_out(threads);
+}
+
+void Tally::share_out(std::size_t threads) {
+  // Fewer would not pay for waking a thread, and for adding up its cells.
+  const std::size_t fewest = (1 << 16) + 256 * bands_.all().size();
+  const std::size_t portions = std::clamp<std::size_t>(scenario_.phones() / fewest, 1, threads);
+  const std::size_t each = divide_up(scenario_.phones(), portions);
+  portions_.assign(portions, {.cells = std::vector<Cell>(bands_.all().size())});
+  std::size_t shared = 0;
+  for (std::uint32_t host = 0; host < bands_.assignment().hosts; ++host) {
+    for (Range left{0, bands_.of_host(host).size()}; !left.empty();) {
+      const std::size_t seats = std::min(left.size(), each - shared % each);
+      portions_[shared / each].seats.push_back({host, {left.begin, left.begin + seats}});
+      left.begin += seats;
+      shared += seats;
+    }
+  }
+}
+
+void Tally::Cell::add(const Cell& other) {
+  for (std::size_t layer = 0; layer < present.size(); ++layer) {
+    add_each(present[layer], other.present[layer]);
+  }
+  crashed += other.crashed;
+  add_each(absences, other.absences);
+  written_off += other.written_off;
+  unreported += other.unreported;
 }
 
 void Tally::add(const SegmentOutcomes& outcomes, const SentLayers& sent, bool is_unfinished) {
   histories_.follow_movers();
-  for (std::uint32_t host = 0; host < outcomes.hosts.size(); ++host) {
-    const bool is_written_off = !is_unfinished && written_off_.contains(host);
-    if (outcomes.hosts[host].seats.empty()) {
-      count_unreported(host, is_written_off);
-    } else if (!outcomes.hosts[host].is_wholly_reported()) {
-      count_partly_reported(host, outcomes.hosts[host], is_written_off);
-    } else {
-      count_reported(host, outcomes.hosts[host]);
+  in_parallel(portions_.size(), portions_.size(), [&](std::size_t index) {
+    Portion& portion = portions_[index];
+    for (const Seats seats : portion.seats) {
+      const HostOutcomes& host = outcomes.hosts[seats.host];
+      if (host.is_wholly_reported()) {
+        count_reported(seats, host, portion.cells);
+      } else {
+        const bool is_written_off = !is_unfinished && written_off_.contains(seats.host);
+        count_partly_reported(seats, host, is_written_off, portion.cells);
+      }
     }
-  }
+  });
+  histories_.end_segment();
   TimeBucket& bucket = current_bucket();
   const std::vector<Counts> judged = close_cells(sent, bucket.all);
   events_.add(outcomes, sent, judged);
@@ -98,41 +130,34 @@ inline void Tally::count(const HostOutcomes& outcomes, std::size_t seat, Outcome
         outcomes.crashed_seats.contains(seat))
       ++cell.crashed;
   } else {
-    ++cell.others.absent;
-    ++totals_.absences[static_cast<std::size_t>(outcome.absent)];
+    ++cell.absences[static_cast<std::size_t>(outcome.absent)];
   }
 }
 
-void Tally::count_reported(std::uint32_t host, const HostOutcomes& outcomes) {
-  const std::span seats = outcomes.seats;
+void Tally::count_reported(Seats seats, const HostOutcomes& outcomes, std::span<Cell> cells) {
+  const auto [host, range] = seats;
+  const std::span all = outcomes.seats;
   const std::span numbers = bands_.of_host(host);
-  for (std::size_t seat = 0; seat < seats.size(); ++seat) {
-    count(outcomes, seat, seats[seat], cells_[numbers[seat]]);
+  for (std::size_t seat = range.begin; seat < range.end; ++seat) {
+    count(outcomes, seat, all[seat], cells[numbers[seat]]);
   }
-  histories_.add(host, seats);
+  histories_.add(host, range.begin, all.subspan(range.begin, range.size()));
 }
 
-void Tally::count_partly_reported(std::uint32_t host, const HostOutcomes& outcomes,
-                                  bool written_off) {
-  std::vector<Outcome> seats = outcomes.seats;
+void Tally::count_partly_reported(Seats seats, const HostOutcomes& outcomes, bool written_off,
+                                  std::span<Cell> cells) {
+  const auto [host, range] = seats;
+  std::vector<Outcome> lived(range.size(), in_place_of_a_report(written_off));
   const std::span numbers = bands_.of_host(host);
-  for (std::uint32_t seat = 0; seat < seats.size(); ++seat) {
-    Cell& cell = cells_[numbers[seat]];
+  for (std::size_t seat = range.begin; seat < range.end; ++seat) {
+    Cell& cell = cells[numbers[seat]];
     if (outcomes.is_reported(seat)) {
-      count(outcomes, seat, seats[seat], cell);
+      count(outcomes, seat, lived[seat - range.begin] = outcomes.seats[seat], cell);
     } else {
-      ++(written_off ? cell.others.written_off : cell.others.unreported);
-      seats[seat] = in_place_of_a_report(written_off);
+      ++(written_off ? cell.written_off : cell.unreported);
     }
   }
-  histories_.add(host, seats);
-}
-
-void Tally::count_unreported(std::uint32_t host, bool written_off) {
-  for (const std::uint16_t band : bands_.of_host(host)) {
-    ++(written_off ? cells_[band].others.written_off : cells_[band].others.unreported);
-  }
-  histories_.add_alike(host, in_place_of_a_report(written_off));
+  histories_.add(host, range.begin, lived);
 }
 
 TimeBucket& Tally::current_bucket() {
@@ -147,17 +172,22 @@ Counts Tally::empty_cell(std::size_t band, const SentLayers& sent) {
   const std::size_t group = bands_.all()[band].group;
   const Group& its = scenario_.groups[group];
   const std::uint32_t target = its.target_layer;
-  Counts counts = std::exchange(cells_[band].others, {});
+  Cell cell;
+  for (Portion& portion : portions_) cell.add(std::exchange(portion.cells[band], {}));
+  add_each(totals_.absences, cell.absences);
+  Counts counts{.written_off = cell.written_off,
+                .absent = sum_of(cell.absences),
+                .unreported = cell.unreported};
   counts.lacks_target = target == 0;
   counts.layers[0] = counts.written_off;
   for (std::uint32_t layer = 0; layer <= scenario_.video.layers(); ++layer) {
-    const auto present = std::exchange(cells_[band].present[layer], {});
+    const auto& present = cell.present[layer];
     CauseCounts causes;
     std::ranges::copy(present, causes.by_cause.begin());
     if (sent.is_ceiling(its, layer))
       causes.not_sent = present[static_cast<std::size_t>(Cause::kLoss)];
     const std::uint32_t failed =
-        present[static_cast<std::size_t>(Cause::kFailed)] - std::exchange(cells_[band].crashed, 0);
+        present[static_cast<std::size_t>(Cause::kFailed)] - std::exchange(cell.crashed, 0);
     if (failed > 0 && corrupts(scenario_, group, totals_.segments)) causes.corrupted = failed;
     totals_.causes.add(causes);
     counts.layers[layer] += std::reduce(present.begin(), present.end());
@@ -175,7 +205,7 @@ Counts Tally::empty_cell(std::size_t band, const SentLayers& sent) {
 std::vector<Counts> Tally::close_cells(const SentLayers& sent, Counts& all) {
   const std::vector<std::vector<double>> by_stream = kbps_by_layer(scenario_, totals_.segments);
   std::vector<Counts> judged(totals_.groups.size());
-  for (std::size_t number = 0; number < cells_.size(); ++number) {
+  for (std::size_t number = 0; number < band_counts_.size(); ++number) {
     const Band& band = bands_.all()[number];
     if (band.is_empty()) continue;
     Counts counts = empty_cell(number, sent);
@@ -214,7 +244,7 @@ void Tally::complete(std::uint32_t index, GroupTally& tally) const {
 
 Totals Tally::totals() const {
   Totals totals = totals_;
-  for (std::size_t number = 0; number < cells_.size(); ++number) {
+  for (std::size_t number = 0; number < band_counts_.size(); ++number) {
     const BandTally band{bands_.all()[number], band_counts_[number]};
     GroupTally& group = totals.groups[band.group];
     (band.judged ? group.bands.emplace_back() : group.rest) = band;

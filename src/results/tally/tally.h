@@ -72,7 +72,9 @@ struct Totals {
 class Tally {
  public:
   // Keeps references to the first two. These hosts' unreported outcomes count as not reached.
-  Tally(const RunSettings& settings, const Bands& bands, std::set<std::uint32_t> written_off);
+  // A large crowd is counted on up to `threads`.
+  Tally(const RunSettings& settings, const Bands& bands, std::set<std::uint32_t> written_off,
+        std::size_t threads = 1);
 
   // Takes the segments in order, from 0. No write-off covers one that RunEnd calls unfinished.
   void add(const SegmentOutcomes& outcomes, const SentLayers& sent, bool is_unfinished = false);
@@ -87,13 +89,27 @@ class Tally {
   struct Cell {
     std::array<std::array<std::uint32_t, kCauses>, kMaxLayers + 1> present{};
     std::uint32_t crashed = 0;  // Of those that failed with no layer.
-    Counts others;
+    AbsenceCounts absences{};
+    std::uint32_t written_off = 0;
+    std::uint32_t unreported = 0;
+
+    void add(const Cell& other);
+  };
+  struct Seats {
+    std::uint32_t host = 0;
+    Range range;
+  };
+  // What one thread counts.
+  struct Portion {
+    std::vector<Seats> seats;
+    std::vector<Cell> cells;  // By band.
   };
 
-  void count(const HostOutcomes& outcomes, std::size_t seat, Outcome outcome, Cell& cell);
-  void count_reported(std::uint32_t host, const HostOutcomes& outcomes);
-  void count_partly_reported(std::uint32_t host, const HostOutcomes& outcomes, bool written_off);
-  void count_unreported(std::uint32_t host, bool written_off);
+  static void count(const HostOutcomes& outcomes, std::size_t seat, Outcome outcome, Cell& cell);
+  void share_out(std::size_t threads);
+  void count_reported(Seats seats, const HostOutcomes& outcomes, std::span<Cell> cells);
+  void count_partly_reported(Seats seats, const HostOutcomes& outcomes, bool written_off,
+                             std::span<Cell> cells);
   Counts empty_cell(std::size_t band, const SentLayers& sent);
   TimeBucket& current_bucket();
   std::vector<Counts> close_cells(const SentLayers& sent, Counts& all);
@@ -102,8 +118,8 @@ class Tally {
   const Scenario& scenario_;
   const Bands& bands_;
   std::set<std::uint32_t> written_off_;
+  std::vector<Portion> portions_;
   // By band.
-  std::vector<Cell> cells_;
   std::vector<Counts> band_counts_;
   // By group.
   std::vector<ShareSample> samples_;

@@ -299,9 +299,10 @@ Sentences notes_on(const RunSettings& settings, const Verdict& verdict) {
         "Stand-ins played those phones, but a late decode at home would count first. "
         "`layercast report DIR --write-off HOST` does without that host's word.");
   } else if (!settings.simulated && !owed_by_hosts(verdict).empty()) {
-    notes.push_back(fmt::format(
-        "Unreported: {}. `layercast report DIR --write-off HOST` counts a host's as not reached.",
-        counted(verdict.totals.all.unreported, "outcome")));
+    notes.push_back(
+        fmt::format("Unreported: {}. `layercast report DIR --write-off HOST` counts a host's as "
+                    "not reached, for good.",
+                    counted(verdict.totals.all.unreported, "outcome")));
   }
   if (!verdict.gone.empty()) {
     notes.push_back(fmt::format(

@@ -242,12 +242,12 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   Evidence evidence(run, verdict);
   const ModeMix mix = mix_of(run, reader.segments());
   Bands bands(settings, mix);
-  Tally tally(settings, bands, evidence.written_off());
+  const auto threads = static_cast<std::uint32_t>(std::ceil(this_machine().cores));
+  Tally tally(settings, bands, evidence.written_off(), extent == Extent::kWholeRun ? threads : 1);
   FaultCosts faults(settings, bands, verdict.log.events, evidence.written_off(), extent,
-                    reader.segments_aired());
+                    reader.segments_aired(), verdict.format.value_or(kReportFormat));
   std::optional<Replays> replays;
   if (extent == Extent::kWholeRun && verdict.format > kFormatOf07) {
-    const auto threads = static_cast<std::uint32_t>(std::ceil(this_machine().cores));
     replays.emplace(run, bands, ReplayEffort{.threads = threads, .progress = progress});
   }
 

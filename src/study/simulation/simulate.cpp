@@ -24,12 +24,13 @@ constexpr IncarnationId kIncarnation = 1;
 
 class Simulation {
  public:
-  Simulation(RunDirectory& run, const Planner& planner)
+  Simulation(RunDirectory& run, const Planner& planner, Range segments)
       : run_(run),
         scenario_(run.settings().scenario),
         planner_(planner),
         store_(run.outcomes_file(), ReportStore::Access::kReadWrite),
-        pool_(scenario_.segments, [this](std::uint32_t segment) { return open(segment); }) {}
+        pool_(segments.size(),
+              [this, segments](std::uint32_t nth) { return open(segments.begin + nth); }) {}
 
   // One thread's share of the work.
   void play() {
@@ -109,10 +110,14 @@ class Simulation {
 
 void simulate(RunDirectory& run, const Planner& planner, std::uint32_t threads,
               const Progress& progress) {
-  const Scenario& scenario = run.settings().scenario;
-  const std::uint64_t outcomes = std::uint64_t{scenario.phones()} * scenario.segments;
+  simulate(run, planner, {0, run.settings().scenario.segments}, threads, progress);
+}
+
+void simulate(RunDirectory& run, const Planner& planner, Range segments, std::uint32_t threads,
+              const Progress& progress) {
+  const std::uint64_t outcomes = run.settings().scenario.phones() * segments.size();
   RunLog log{.kernel = std::string(kernel_name())};
-  Simulation simulation(run, planner);
+  Simulation simulation(run, planner, segments);
 
   std::vector<std::future<void>> players;
   try {

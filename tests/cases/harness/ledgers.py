@@ -1,6 +1,8 @@
 """The store members' ledgers, read and written while the members are down."""
 
 import contextlib
+import os
+import shutil
 import sqlite3
 
 import xxhash
@@ -44,12 +46,49 @@ def sealed(records):
     return file
 
 
+def _check_seal(ledger):
+    key, seal, value = ledger.execute("SELECT key, seal, value FROM records").fetchone()
+    need(_seal(key, value) == seal, "the ledger seals its records in another way")
+
+
 def plant_sealed(cluster, member, file):
     with _ledger(cluster, member) as ledger, ledger:
-        key, seal, value = ledger.execute("SELECT key, seal, value FROM records").fetchone()
-        need(_seal(key, value) == seal, "the ledger seals its records in another way")
+        _check_seal(ledger)
         ledger.execute("ATTACH ? AS planted", [str(file)])
         ledger.execute("REPLACE INTO main.records SELECT * FROM planted.records")
+
+
+def planted_in_advance(cluster, members, file):
+    """Does the slow part of `plant_sealed` while they run. Returns a function for the rest, which
+    needs them down. Their ledgers then hold the same as after `plant_sealed`.
+    """
+    model = new_directory()
+    with contextlib.closing(sqlite3.connect(model)) as database:
+        with _ledger(cluster, members[0]) as ledger:
+            ledger.backup(database)
+        _check_seal(database)
+        with database:
+            database.execute("ATTACH ? AS planted", [str(file)])
+            database.execute("DELETE FROM generation")
+            database.execute("DELETE FROM main.records")
+            database.execute("INSERT INTO main.records SELECT * FROM planted.records")
+    copies = {member: shutil.copy(model, new_directory()) for member in members}
+    for copy in copies.values():
+        with open(copy, "rb") as written:
+            os.fsync(written.fileno())
+
+    def put_in_place():
+        for member, copy in copies.items():
+            old = cluster.data(member) / "ledger.db"
+            with contextlib.closing(sqlite3.connect(copy)) as database, database:
+                database.execute("ATTACH ? AS old", [str(old)])
+                database.execute("INSERT INTO main.generation SELECT * FROM old.generation")
+                database.execute("INSERT OR IGNORE INTO main.records SELECT * FROM old.records")
+            for file_of_old in old.parent.glob("ledger.db-*"):
+                file_of_old.unlink()
+            os.replace(copy, old)
+
+    return put_in_place
 
 
 def plant(cluster, member, records):

@@ -14,16 +14,23 @@ def start(words, log=None, **options):
     """In the background, until the case ends at the latest. Its output is added to `log`."""
     with open(log or os.devnull, "ab") as out:
         options = {"stdin": subprocess.DEVNULL, "stdout": out, "stderr": out} | options
-        _started.append(subprocess.Popen([str(word) for word in words], **options))
-    return _started[-1]
+        process = subprocess.Popen([str(word) for word in words], **options)
+    _started.append(process)
+    return process
+
+
+def _of_each_thread(pid, name):
+    """That file of each. A thread that ends meanwhile hides no other."""
+    texts = []
+    with contextlib.suppress(OSError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                texts.append((thread / name).read_text())
+    return texts
 
 
 def children(pid):
-    found = []
-    with contextlib.suppress(OSError):
-        for thread in Path(f"/proc/{pid}/task").iterdir():
-            found += map(int, (thread / "children").read_text().split())
-    return found
+    return [int(child) for text in _of_each_thread(pid, "children") for child in text.split()]
 
 
 def family(pid):
@@ -43,11 +50,7 @@ def words_of(pid):
 
 def states_of(pid):
     """A letter for each thread, as `ps` shows it."""
-    states = ""
-    with contextlib.suppress(OSError):
-        for thread in Path(f"/proc/{pid}/task").iterdir():
-            states += (thread / "stat").read_text().rpartition(") ")[2][0]
-    return states
+    return "".join(text.rpartition(") ")[2][:1] for text in _of_each_thread(pid, "stat"))
 
 
 def send(pids, number):
@@ -57,13 +60,13 @@ def send(pids, number):
 
 
 def kill(*processes):
-    """With their descendants, all at once. Returns when they are gone."""
+    """With their descendants, all at once. Returns when their ports and locks are free."""
     pids = [pid for process in processes if process.poll() is None for pid in family(process.pid)]
     send(pids, signal.SIGKILL)
     for process in processes:
         process.wait()
     end = time.monotonic() + 10
-    while any(map(words_of, pids)) and time.monotonic() < end:
+    while any(states_of(pid).strip("ZX") for pid in pids) and time.monotonic() < end:
         time.sleep(0.002)
 
 

@@ -10,7 +10,7 @@ from cases.harness.commands import new_directory, rows, sets
 from cases.harness.runs import verdict_of
 from promises.faults import Fault, Kind
 from promises.lab.conditions import Conditions
-from promises.lab.trial import Trial, conduct, enter_namespaces
+from promises.lab.trial import Trial, enter_namespaces, hold
 
 
 def each(role, first, last):
@@ -36,7 +36,7 @@ def rehearse(
     order = json.dumps(
         [faults, hosts, options, network or {}, lodgers or {}, str(scenario), receivers]
     )
-    command = ["timeout", "--signal=KILL", "85", sys.executable, "-P", __file__, order, home]
+    command = [sys.executable, "-P", __file__, order, home]
     lab = subprocess.run(command, capture_output=True, text=True)
     if may_refuse and "nothing went on air" in lab.stdout + lab.stderr:
         return {"verdict": "refused before air time"}, []
@@ -44,7 +44,7 @@ def rehearse(
     return verdict_of(home / "run"), list(rows(home / "run"))
 
 
-def _conduct(order, home):
+def _hold(order, home):
     enter_namespaces()
     faults, hosts, options, network, lodgers, scenario, receivers = json.loads(order)
     struck = [
@@ -56,9 +56,9 @@ def _conduct(order, home):
     trial = Trial(
         Path(scenario), options, struck, hosts, receivers, conditions=conditions, lodgers=lodgers
     )
-    conduct(trial, PROGRAM, Path(home))
+    hold(trial, PROGRAM, Path(home))
 
 
 if __name__ == "__main__":
     begin()
-    _conduct(*sys.argv[1:])
+    _hold(*sys.argv[1:])

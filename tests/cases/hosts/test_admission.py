@@ -10,6 +10,7 @@ import sys
 from cases.harness.case import CONTROL, KESTREL, conclude, enter_namespaces, write
 from cases.harness.cluster import Cluster, bare_cluster
 from cases.harness.commands import fault, harm, sets, summary
+from cases.harness.processes import family, words_of
 from cases.harness.runs import STAND, Run
 from cases.marks import fault_case
 
@@ -142,6 +143,22 @@ def test_a_machine_that_slows_costs_nothing_while_another_has_room():
     keep_busy(0, processes=2, seconds=4)
     verdict = run.result()
     conclude(not harm(verdict), summary(verdict))
+
+
+@fault_case("Z1702", cores=3)
+def test_guests_do_not_wait_on_an_idle_core_for_a_receiver_that_crawls():
+    """The stand-in's own receiver is moved to the dead host's core, beside busy processes."""
+    cores = {"host-1": on_core(0), "host-2": on_core(1)}
+    cluster = Cluster(2, prefix=lambda name: cores.get(name, on_core(2))).start()
+    options = "--phones=2000000", "--fit", "--segments=6", "--receivers-per-host=1"
+    faults = '--set=fault=[{at_s=0.1,action="kill",node="host-2",for_s=7}]'
+    run = cluster.run("run", *options, faults, scenario=KESTREL).on_air()
+    words = {pid: words_of(pid) for pid in family(cluster.nodes["host-1"].pid)}
+    own = next(pid for pid in words if words[pid][1:3] == ["0", "0"])
+    os.sched_setaffinity(own, [on_core(1)[-1]])
+    keep_busy(1, processes=5, seconds=7)
+    verdict = run.result()
+    conclude(verdict["absent_share"] < 0.2, f"{verdict['absent_share']:.0%} were absent")
 
 
 @fault_case("V63")

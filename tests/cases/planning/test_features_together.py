@@ -1,7 +1,8 @@
 """Seeded scenarios in which moves, events, streams and peaks coincide. Each figure is applied.
 
 SEEDS=100:600 tests/cases/try T700 tries other seeds, with SLOW=1 also traces and steps,
-with FADING=1 seats that fade, and with CARRIERS=1 every standard carrier.
+with FADING=1 seats that fade, with CARRIERS=1 every standard carrier, and with CHUNKS=1 a video in
+chunks.
 """
 
 import os
@@ -62,7 +63,8 @@ def some_keys(seed, more_bytes=0):
         usual, peak = draw.randrange(800, 2000), draw.choice([1, 2, 3])
         base = [usual * (peak if first <= at < first + length else 1) for at in range(SEGMENTS)]
         base[0] += more_bytes
-        return {"sizes": sizes(base, SEGMENTS * [draw.randrange(1000, 3000)])}
+        chunks = {"chunk_ms": 100} if os.environ.get("CHUNKS") else {}
+        return {"sizes": sizes(base, SEGMENTS * [draw.randrange(1000, 3000)]), **chunks}
 
     groups = [
         group(
@@ -91,6 +93,10 @@ def some_keys(seed, more_bytes=0):
         keys["group"] = [each | some_seats(draw, "carrier" in keys) for each in keys["group"]]
     elif os.environ.get("CARRIERS"):
         keys["carrier"] = draw.choice(SMALL_CARRIERS)
+        for each in keys["group"]:
+            if "trace" in each:
+                # Says that the trace stands for every mode.
+                each["mode_loss"] = {}
     elif draw.random() < 0.4:
         keys |= {"mode": TWO_MODES, "coding": {"bearers": draw.choice(["fixed", "free"])}}
         events[0]["mode_loss"] = {"fast": draw.choice([0.1, 0.7])}

@@ -56,3 +56,28 @@ def test_a_further_layer_is_sent_where_it_just_fits() -> None:
     need(own["feasible"], "the second layer does not fit")
     sent = layercast("plan", file, budget)["layers"][1]["packets"]
     conclude(sent > 0, f"{top} slots are spare, and layer 2 gets {sent}")
+
+
+@case("Z1300")
+def test_doppler_makes_narrow_subcarriers_interfere() -> None:
+    """Clarke's spectrum through the subcarriers' own filter gives the SINR that is left."""
+    doppler_hz, seat_db = 250, 18
+    shifts = doppler_hz * np.cos(np.linspace(0, np.pi, 1000)) / 1250
+    kept = np.mean(np.sinc(shifts) ** 2)
+    left_db = 10 * np.log10(kept / (10 ** (-seat_db / 10) + 1 - kept))
+
+    def file(sinr_db: float, **spacing: float) -> object:
+        fading = {"doppler_hz": doppler_hz, "profile": "flat", **spacing}
+        return scenario(
+            carrier={"standard": "5g-broadcast", "mhz": 8, "mcs": [14], "packet_slots": 1},
+            video={"layer_kbps": [500]},
+            group=[group("cars", 1000, sinr_db=sinr_db, fading=fading)],
+        )
+
+    cars, as_left = file(seat_db), file(float(left_db), spacing_khz=1000)
+    slots, truly = (layercast("plan", each)["min_budget"] for each in (cars, as_left))
+    share = layercast("simulate", cars, f"budget={truly * 9 // 10}", "--best-effort")["groups"][0]
+    conclude(
+        truly * 0.98 <= slots <= truly * 1.06 and share["share"] < 0.99,
+        f"{slots} slots for {truly}, and {share['share']:.1%} in a tenth fewer",
+    )

@@ -48,3 +48,15 @@ def test_start_and_end_may_number_frames():
     table = write("sizes.csv", ["segment,start,end,base,mid,top", *lines])
     judge("frames", plan_sizes(table, ["base", "mid", "top"]), rates_of, kbps_of(rows), False)
     sum_up()
+
+
+@case("Z2507")
+def test_a_listing_of_segments_gives_their_sizes():
+    sizes = ladder(80)
+    for name in "seg{}.m4s", "seg{:03}.mp4", "seg{}.ts", "chunk-stream0-{:05}.m4s":
+        rows = [f"{row[0]}\t{name.format(at + 1)}" for at, row in enumerate(sizes)]
+        answer = plan_sizes(write("sizes.txt", rows), [1])
+        judge(name, answer, rates_of, kbps_of(sizes)[:1], may_refuse=False)
+        in_kb = (f"{row[0] // 1024}\t{name.format(at + 1)}" for at, row in enumerate(sizes))
+        judge("  in kB", plan_sizes(write("sizes.txt", in_kb), [1]), rates_of, None)
+    sum_up()

@@ -32,7 +32,7 @@ from cases.harness.cluster import (
     small_cluster,
 )
 from cases.harness.lab import LabCluster
-from cases.harness.ledgers import plant, plant_sealed, sealed, stopped_after_a_run, value_of
+from cases.harness.ledgers import plant, planted_in_advance, sealed, stopped_after_a_run, value_of
 from cases.harness.processes import children
 from cases.harness.runs import STAND, Run
 from cases.harness.schedule import rehearse
@@ -55,14 +55,14 @@ def test_a_crashing_member_does_not_stop_a_rebuild():
     run = cluster.run("run", "--segments=32", "--wait=3").on_air()
     plan = value_of(cluster, STORES[0], cluster.ledger(STORES[0])[0])
     day = sealed({f"plans/{1:016x}/{segment:010}": plan for segment in range(PLANS)})
+    plant_the_day = planted_in_advance(cluster, STORES, day)
     outage = time.monotonic() - run.zero
     need(outage < 8, "too little of the run is left")
     cluster.kill(*STORES)
-    for member in STORES:
-        plant_sealed(cluster, member, day)
+    plant_the_day()
     cluster.start(*STORES).serving()
     back = time.monotonic() - run.zero - outage
-    need(back < 8, "the first outage was too long")
+    need(back < 8, f"the first outage was too long: {back:.1f} s")
     for crash in range(2):
         run.at(outage + 9 + crash)
         cluster.kill("store-2")

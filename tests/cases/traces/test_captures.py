@@ -1,11 +1,13 @@
 """Captures in which a row is not simply a packet that arrived in time."""
 
 import random
+import struct
 from collections.abc import Callable, Iterable
+from pathlib import Path
 from typing import Any
 
-from cases.harness.case import write
-from cases.harness.tables import fit, judge, lost_of, record, sum_up
+from cases.harness.case import TMP, write
+from cases.harness.tables import ask, fit, judge, lost_of, record, sum_up
 from cases.marks import case
 
 SENT = 3000
@@ -194,4 +196,41 @@ def test_a_sender_of_bursts_does_not_show_short_fades() -> None:
         record("  its times", "not reading" not in answer["stderr"], answer["stderr"])
     answer = capture(27, 6, "--where=time=!none")
     judge("vouched for", answer, lambda told: told["trace"]["mean_outage_ms"] > 100, True, False)
+    sum_up()
+
+
+def pcap(name: str, sequence: Iterable[int], start_s: int = 0) -> Path:
+    """RTP in raw IP, with a packet every 10 ms."""
+    parts = [struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101)]
+    ip = struct.pack(">5I4H", 0x45000028, 0, 0x01110000, 0x0A000001, 0xEF010101, 1, 5004, 20, 0)
+    for at in sorted(sequence):
+        times = 1_800_000_000 + start_s + at // 100, at % 100 * 10_000
+        rtp = struct.pack(">HHII", 0x8021, (64_000 + at) % 65_536, 0, 1)
+        parts += struct.pack("<4I", *times, 40, 40), ip, rtp
+    (TMP / name).write_bytes(b"".join(parts))
+    return TMP / name
+
+
+@case("Z2500")
+def test_an_outage_between_two_pieces_shows_in_captures_and_in_any_order() -> None:
+    kept = [at for at in HEARD if at % 600 < 520 or at > 2400]
+    pieces = [[at for at in kept if at // 600 == n] for n in range(5)]
+    captures = [pcap(f"ring{n}.pcap", piece) for n, piece in enumerate(pieces)]
+    refuses("captures", ask("fit", *captures), "joined = true")
+    reads("  joined", ask("fit", *captures, "--joined"), SENT - len(kept))
+    seats = [pcap(f"seat{n}.pcap", HEARD) for n in range(3)]
+    reads("at one time", ask("fit", *seats), SENT - len(HEARD))
+    later = [pcap(f"seat{n}.pcap", HEARD, 600 * n) for n in range(3)]
+    reads("minutes apart", ask("fit", *later), SENT - len(HEARD))
+    tables = [write(f"{'adbec'[n]}.csv", ["seq", *pieces[n]]) for n in range(5)]
+    refuses("tables by name", fit(sorted(tables), "received-seq", interval=10), "joined = true")
+    sum_up()
+
+
+@case("Z2501")
+def test_a_second_interface_makes_up_for_no_loss() -> None:
+    lost = SENT - len(HEARD)
+    refuses("wire and radio", ask("fit", pcap("any.pcap", [*range(SENT), *HEARD])), "two ways")
+    reads("a bridge and its port", ask("fit", pcap("any.pcap", HEARD + HEARD)), lost)
+    reads("a few duplicates", ask("fit", pcap("one.pcap", HEARD + HEARD[::30])), lost)
     sum_up()

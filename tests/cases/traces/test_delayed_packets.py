@@ -3,6 +3,7 @@
 import itertools
 import random
 from collections.abc import Callable, Iterable
+from datetime import datetime, timedelta
 
 from cases.harness.case import need, write
 from cases.harness.tables import GROUP, ask, fit, judge, lost_of, record, sum_up
@@ -94,4 +95,49 @@ def test_times_to_the_minute_may_cross_midnight() -> None:
     ):
         rows = (f"{minutes[(at + 1000) // 6000]},{at}" for at in heard)
         expect_lost(minutes[0], "time,seq", rows, SENT - len(heard))
+    sum_up()
+
+
+@case("Z2502")
+def test_late_packets_show_in_rows_that_are_listed_by_their_numbers() -> None:
+    heard = [at for at in range(SENT) if at % 97 != 5]
+    start = datetime(2026, 10, 24, 23, 59)
+    forms: dict[str, Callable[[float], str]] = {
+        "seconds": lambda time: f"{time:.3f}",
+        "across midnight": lambda time: f"{start + timedelta(seconds=time):%d.%m.%Y %H:%M:%S.%f}",
+        "whole seconds": lambda time: f"{start + timedelta(seconds=time):%H:%M:%S}",
+    }
+    in_runs = {at for at in heard if 40 <= at % 100 < 50}
+    scattered = set(random.Random(1).sample(heard[20:-400], 1500))
+    for (name, written), late in itertools.product(forms.items(), (in_runs, scattered)):
+        rows = (f"{written(at / 100 + 3 * (at in late))},{at}" for at in heard)
+        expect_lost(name, "time,seq", rows, SENT - len(heard) + len(late))
+    sum_up()
+
+
+@case("Z2503")
+def test_a_delay_is_not_passed_over_under_another_name() -> None:
+    heard = [at for at in range(SENT) if at % 7 != 5]
+    draw = random.Random(1)
+    usual = {at: draw.lognormvariate(2.5, 0.8) for at in heard}
+    late = {at: draw.uniform(600, 3000) for at in heard if 500 <= at % 3000 < 600}
+    for heading in "time", "ms", "ping", "ResponseTime", "Antwortzeit (ms)", "latence":
+        rows = (f"{at},{late.get(at, usual[at]):.1f}" for at in heard)
+        lost = SENT - len(heard) + len(late)
+        expect_lost(heading, f"seq,{heading}", rows, lost, cautious=True)
+        prompt = (f"{at},{usual[at]:.1f}" for at in heard)
+        expect_lost(f"{heading}, none late", f"seq,{heading}", prompt, SENT - len(heard))
+    after_outages = [at for at in heard if not 500 <= at % 3000 < 600]
+    pairs = itertools.pairwise([-1, *after_outages])
+    gaps = (f"{at},{10 * (at - last) + draw.uniform(-5, 5):.3f}" for last, at in pairs)
+    expect_lost("gaps", "seq,delta_ms", gaps, SENT - len(after_outages))
+    sum_up()
+
+
+@case("Z2504")
+def test_a_row_of_no_bytes_is_no_arrival() -> None:
+    rows = [f"{at},{0 if 500 <= at % 3000 < 600 else 1316}" for at in range(SENT) if at % 7 != 5]
+    lost = SENT - sum(not row.endswith(",0") for row in rows)
+    expect_lost("unsaid", "seq,bytes", rows, lost, cautious=True)
+    expect_lost("left out", "seq,bytes", rows, lost, "--where=bytes=!0")
     sum_up()

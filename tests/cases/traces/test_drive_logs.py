@@ -192,6 +192,8 @@ def test_an_offset_in_the_heading_is_no_db() -> None:
         "SINR [dB/10]",
         "SINR (half dB)",
         "SINR (Q8)",
+        "SINR (ASU)",
+        "CQI",
     ):
         refuses(heading, under(heading), "plain dB")
     refuses("a comment", under("# SINR has an offset of 24", "SINR"), "plain dB")
@@ -204,4 +206,33 @@ def test_an_offset_in_the_heading_is_no_db() -> None:
         "5G SINR/dB",
     ):
         reads(heading, under(heading), [20, 30])
+    sum_up()
+
+
+@case("Z2505")
+def test_a_reading_that_stands_still_is_not_believed() -> None:
+    def walk(still: float) -> list[float]:
+        return [still if 40 <= at < 80 else db for at, db in enumerate(SINR)]
+
+    def log(readings: list[float]) -> list[str]:
+        return ["Time,SINR", *(f"{clock(at)},{db}" for at, db in enumerate(readings))]
+
+    refuses("the last reading", seats(log(walk(SINR[39]))), "stands still")
+    refuses("a mark", seats(log(walk(10))), "stands still")
+    reads("  vouched for", seats(log(walk(10)), 'where = { SINR = "!none" }'), walk(10))
+    reads("the modem's top", seats(log(walk(30))), walk(30))
+    reads("no log", seats(["SINR", *map(str, walk(10))]), walk(10))
+    sum_up()
+
+
+@case("Z2506")
+def test_a_row_that_stands_for_many_seats_is_not_read_as_one() -> None:
+    for heading in "Count", "Anzahl", "% of area":
+        bins = [f"SINR;{heading}", *(f"{db};{400 - (db - 9) ** 2}" for db in range(5, 25))]
+        refuses(heading, seats(bins), "may count seats")
+    blocks = [f"{at},{300 + at * 37 % 900},{db}" for at, db in enumerate(SINR)]
+    refuses("blocks", seats(["Block,Seats,SINR", *blocks]), "may count seats")
+    reads("  vouched for", seats(["Block,Seats,SINR", *blocks], 'where = { 2 = "!none" }'), SINR)
+    reads("a seat's number", seats(["Block,Seat,SINR", *blocks]), SINR)
+    reads("a ramp", seats(["Seat,SINR", *(f"{db},{db}" for db in range(5, 25))]), range(5, 25))
     sum_up()

@@ -74,6 +74,21 @@ TEST_F(Dispatching, GoesOnInAnyOneCollectorThatHasRestarted) {
   EXPECT_TRUE(eventually([&] { return first.state.guests().count() == 4; }));
 }
 
+TEST_F(Dispatching, StoresThePreviewOfAHostThatFallsSilentAndPassesItOn) {
+  BeatingHost host(cluster, 0, settings);
+  host.reporter->begin(kRun, 0, 0);
+  ASSERT_TRUE(eventually([&] { return host.vouched_by == 0b111; }));
+  host.reporter->send_preview(batch_of(4));
+  const auto has_it = [&](std::size_t collector) {
+    return std::ranges::any_of(records_in(file_of(collector)), [](const Incarnation& record) {
+      return record.mark && record.mark->preview &&
+             record.mark->preview->outcomes == batch_of(4).outcomes;
+    });
+  };
+  // Its beats are of another incarnation than its reports, and so are no sign of that one's life.
+  EXPECT_TRUE(eventually([&] { return has_it(0) && has_it(1) && has_it(2); }));
+}
+
 TEST_F(Dispatching, DropsTheLinkOfATowerThatBeatsOrAHostThatOrders) {
   const std::map<std::string, StandInMessage> wrong{{"tower-2", HostBeat{.run = settings.id}},
                                                     {"host-2", GuestOrder{.run = settings.id}}};

@@ -102,13 +102,12 @@ TEST_F(GuestDeskTest, OnlyAChangeOfAbilityIsToldAtOnce) {
   EXPECT_FALSE(last_beat().is_able);
 }
 
-TEST_F(GuestDeskTest, ItPassesOnAFreshVouchAndRefusesABeat) {
+TEST_F(GuestDeskTest, ItPassesOnAVouchWithItsRoundTripAndRefusesABeat) {
   open(0, {160, 100});
   const Vouch vouch{.run = 7, .host_time = now};
-  desk->hear(vouch, now);
   desk->hear(vouch, now + 1s);
   EXPECT_EQ(sent.size(), 2);
-  EXPECT_EQ(sent.back(), StandInMessage(vouch));
+  EXPECT_EQ(sent.back(), StandInMessage(Vouch{.run = 7, .host_time = now, .round_trip = 1s}));
   EXPECT_THROW(desk->hear(HostBeat{.run = 7}, now), BadInput);
 }
 

@@ -73,6 +73,7 @@ class HostRunTest : public testing::Test {
             .resumed_slowly = [this](std::uint32_t count) { slow_resume = count; },
             .sealed = [this](Batch batch, Instant) { batches.push_back(std::move(batch)); },
             .drafted = [this](const Batch&, Instant) { ++drafts; },
+            .previews = {.send = [this](Batch one) { previews.push_back(std::move(one)); }},
             .froze = [this](Range some) { frozen.add(some); },
             .readings = [this] { return readings; },
             .confirmed = [this](ClockReading one) { reported.push_back(one); }});
@@ -141,6 +142,7 @@ class HostRunTest : public testing::Test {
   std::optional<std::uint32_t> first_segment;
   std::vector<Batch> batches;
   int drafts = 0;
+  std::vector<Batch> previews;
   std::uint32_t owed_before = 0;
   std::uint32_t slow_resume = 0;
   RangeSet frozen;
@@ -620,6 +622,22 @@ TEST_F(StandInRunTest, ABatchHasItsGuestsUnlessItLacksSlots) {
   EXPECT_EQ(batches.at(0).outcomes, simulated_seats(run, 0));
   EXPECT_EQ(batches[0].guests, simulated_guests(run, 0, guests));
   EXPECT_TRUE(batches.at(1).guests.empty());
+}
+
+TEST_F(StandInRunTest, AWholeBlockIsPreviewedLongBeforeItsSealOnceAReadingConfirmsIt) {
+  run.scenario.spread_ms = 50'000;
+  start_with_guests(2, 500, -kLead / 2);
+  air(0);
+  const Subscription answers = loop.every(10ms, [&] {
+    readings = {{BootClock::now(), clock->at_most(BootClock::now())}};
+  });
+  ASSERT_TRUE(loop.run_until([&] { return !previews.empty(); }, kPatience));
+  EXPECT_TRUE(batches.empty());
+  EXPECT_EQ(previews[0].outcomes, simulated_seats(run, 0));
+  EXPECT_EQ(previews[0].guests, simulated_guests(run, 0, guests));
+  set_time(1h);
+  finish();
+  EXPECT_EQ(previews[0].plans_heard, batches.at(0).plans_heard);
 }
 
 TEST_F(StandInRunTest, AGuestThatJoinsAFinishedSegmentNeedsAReadingOfItsOwn) {

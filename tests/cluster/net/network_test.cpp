@@ -51,6 +51,24 @@ class Links : public testing::Test {
   std::vector<std::string> heard;
 };
 
+TEST_F(Links, ThatArePutOffLetOthersGoFirst) {
+  Echo echo(cluster);
+  const Subscription service = echo.node.network.serve(
+      "later", [&](std::unique_ptr<Link> link) { echo.links.push_back(std::move(link)); });
+  Subscription wait = host.network.put_off("later");
+  const auto later = dial(host.network, tower, "later");
+  auto unwanted = dial(host.network, tower, "later");
+  const auto urgent = dial(host.network, tower);
+  ASSERT_TRUE(eventually([&] { return urgent->is_open(); }));
+  EXPECT_FALSE(later->is_connected());
+
+  wait.reset();
+  unwanted.reset();
+  const auto afterwards = dial(host.network, tower, "later");
+  ASSERT_TRUE(eventually([&] { return later->is_open() && afterwards->is_open(); }));
+  EXPECT_EQ(echo.links.size(), 3);
+}
+
 TEST_F(Links, TakeNewKeysWhileBothEndsSend) {
   const Echo echo(cluster);
   const auto link = dial(host.network, tower);

@@ -47,7 +47,7 @@ class GuestReceiverTest : public testing::Test {
   }
 
   Clocks clocks() {
-    return {[this] { return now += step(); }, [] { return ThreadUsage{}; }};
+    return {[this] { return now += step(); }, [] { return ThreadUsage{.sleeps = 1}; }};
   }
 
   void set_time(Duration time, std::uint32_t unsealed = 0) {
@@ -198,6 +198,18 @@ TEST_F(GuestReceiverTest, EachWaitsForACoreThatTheHostsOwnReceiversLeave) {
   EXPECT_EQ(outcomes(0), simulated(0, 50));
 }
 
+TEST_F(GuestReceiverTest, TheyTakeTurnsAtTheOnlyCoreThatIsLeft) {
+  list(0, 50);
+  air(0);
+  homes[1].set_due_at(2s);
+  for (Duration time = 1s; time < 1050ms; time += 10ms) {
+    set_time(time);
+    homes[0].set_due_at(time);
+    play_guests();
+  }
+  EXPECT_EQ(outcomes(0), simulated(0, 50));
+}
+
 TEST_F(GuestReceiverTest, NoneWaitsLongForAReceiverThatStandsStill) {
   list(0, 50);
   air(0);
@@ -265,6 +277,22 @@ TEST_F(GuestReceiverTest, AHomeLeavesThePlacesThatItHasHandedOverEvenInAnOpenSeg
   }
   EXPECT_LT(own_begun(), 90);
   EXPECT_EQ(homes[0].reached(), 1);
+}
+
+TEST_F(GuestReceiverTest, AHomeRepeatsACohortThatWasKeptFromItsCoreEvenAfterHandingItOver) {
+  air(0);
+  set_time(0s);
+  // It looks, its cohort starts, and then it waits for its core for longer than the margin.
+  step = [left = 3]() mutable { return --left == 0 ? 2100ms : 0ms; };
+  ASSERT_EQ(home->work(), 0s);
+  std::uint32_t seat = 0;
+  while (!homes[0].was_begun(0, seat)) ++seat;
+  ASSERT_EQ(homes[0].result(0, seat).value().outcome.cause, Cause::kMissed);
+
+  seating.set_own_places(0, 0);
+  play_all_that_is_due(*home);
+  EXPECT_EQ(homes[0].result(0, seat).value().outcome, run.simulate(0)[std::size_t{2} * seat]);
+  EXPECT_EQ(own_begun(), 1);
 }
 
 TEST_F(GuestReceiverTest, ACohortShowsAsBegunBeforeItsClockStarts) {

@@ -38,13 +38,16 @@ TEST(StandInSeats, AnyNumberCanBeKept) {
 
 TEST(StandInMessages, SurviveTheWire) {
   Vouch vouch{.run = 1, .collector = 2, .collector_time = Instant(3s), .host_time = Instant(4s)};
+  vouch = vouch.received_at(Instant(9s));
+  EXPECT_EQ(vouch.round_trip, 5s);
   vouch.add(0);
   vouch.add(kMaxHosts - 1);
   EXPECT_TRUE(vouch.covers(0) && vouch.covers(kMaxHosts - 1));
   EXPECT_FALSE(vouch.covers(1) || vouch.covers(kMaxHosts));
   const std::vector<StandInMessage> messages{
-      HostBeat{1, 2, 3, Instant(4s), true, true, 5, 6, 7, some_guests()},
-      GuestOrder{1, 2, 3, Instant(4s), 5, some_guests()}, vouch};
+      HostBeat{1, 2, 3, Instant(4s), true, true, 5, 6, 7, some_guests(), 8},
+      GuestOrder{1, 2, 3, Instant(4s), 5, some_guests()}, vouch,
+      BatchPreview{1, 2, 3, {'a', '\0', 'b'}}};
   for (const StandInMessage& message : messages) {
     EXPECT_TRUE(parse_stand_in_message(serialize(message)) == message);
   }
@@ -56,6 +59,7 @@ TEST(StandInMessages, AreRefusedUnlessWellFormed) {
   EXPECT_THROW(parse_stand_in_message(serialize(HostBeat{.carries = 1})), BadInput);
   EXPECT_THROW(parse_stand_in_message(serialize(HostBeat{.host_time = Instant::max()})), BadInput);
   EXPECT_THROW(parse_stand_in_message(serialize(Vouch{.collector = kCollectors})), BadInput);
+  EXPECT_THROW(parse_stand_in_message(serialize(BatchPreview{.segment = UINT32_MAX})), BadInput);
 
   const std::vector<std::array<std::uint32_t, 3>> bad_sequels{
       {5, 30, 30}, {5, 19, 30}, {4, 30, 40}, {kMaxHosts, 0, 1}};

@@ -209,6 +209,9 @@ std::vector<Mishap> list_mishaps() {
       {"WithOnePaused", kCovered, and_a_tenth(pause_a_collector)},
       {"WithOneLagging", kCovered, and_a_tenth(delay(1, 300ms))},
       {"WithOneFarBehind", kCovered, and_a_tenth(delay(1, 2s))},
+      {"WithAllLagging", kCovered, and_a_tenth(delay(kCollectors, 150ms))},
+      // Each message takes up to 25 ms more.
+      {"WithAll200MsAway", kCovered, and_a_tenth(delay(kCollectors, 175ms))},
       {"WithOneHearingMost", kCovered, and_a_tenth(deafen(1, 0.3))},
       {"WithOneHearingFew", kCovered, and_a_tenth(deafen(1, 0.95))},
       {"WithNoneHearingAll", kCovered, and_a_tenth(deafen_each_to_a_third), roomy,
@@ -218,9 +221,8 @@ std::vector<Mishap> list_mishaps() {
       {"SlowWithOneHearingMost", kCovered, then(deafen(1, 0.3), 1s, slow_for_a_while)},
 
       {"StandInsVanishAtOnce", kCompound, then(tenth, 1500ms, lose(0.05)), roomy},
-      {"WithAllLagging", kCompound, and_a_tenth(delay(kCollectors, 150ms))},
-      {"WithAllFarBehind", kTooSlow, and_a_tenth(delay(kCollectors, 300ms)), [](MatchSetup&) {},
-       /*leaves_more_guests=*/true},
+      {"WithAllFarBehind", kCompound, and_a_tenth(delay(kCollectors, 300ms))},
+      {"WithAllOverASecondBehind", kTooSlow, and_a_tenth(delay(kCollectors, 600ms))},
       {"WithAllRestarting", kCompound, and_a_tenth(restart(kCollectors))},
       {"FivePercentLoss", kCompound, tenth, [](MatchSetup& setup) { setup.loss = 0.05; }},
   };

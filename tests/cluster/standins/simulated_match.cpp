@@ -274,10 +274,9 @@ void SimulatedMatch::receive(std::uint32_t number, const std::string& bytes) {
     if (host.process->obey(*order, now)) beat(number);
     return;
   }
-  const auto& vouch = std::get<Vouch>(message);
-  if (!host.process->passes_on(vouch, now)) return;
+  const std::string passed_on = serialize(std::get<Vouch>(message).received_at(now));
   for (std::uint32_t collector = 0; collector < kCollectors; ++collector) {
-    if (collector != vouch.collector) send_up(number, collector, bytes);
+    send_up(number, collector, passed_on);
   }
 }
 

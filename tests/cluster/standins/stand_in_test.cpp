@@ -100,10 +100,76 @@ TEST_F(StandInHost, IsNotSteadyWithNewGuests) {
   EXPECT_FALSE(host.beat(now).is_steady);
 }
 
-TEST_F(StandInHost, PassesOnNoStaleVouch) {
-  const Vouch vouch{.run = homes.run, .host_time = now};
-  EXPECT_TRUE(host.passes_on(vouch, now + 400ms));
-  EXPECT_FALSE(host.passes_on(vouch, now + 401ms));
+// Host 1 has the time for 200 phones, and lately had it for 100. Host 2 has it for 100.
+std::vector<std::uint64_t> guests_after_a_dip(std::uint32_t lost_seats) {
+  const Homes homes{.seats = {lost_seats}};
+  Instant now;
+  std::vector<StandIn> hosts{{homes, 1, 0, 100, now}, {homes, 2, 0, 100, now}};
+  Decider decider(homes, 0, now);
+  for (int beat = 0; beat < 5; ++beat, now += 250ms) {
+    for (std::uint32_t i = 0; i < 2; ++i) {
+      hosts[i].set_able(true, now);
+      hosts[i].note_speed(i == 0 ? 200 : 100, now);
+      decider.hear(i + 1, hosts[i].beat(now), now);
+    }
+    for (const MessageToHost& sent : decider.review(now)) {
+      if (const auto* order = std::get_if<GuestOrder>(&sent.message)) {
+        EXPECT_TRUE(hosts[sent.host - 1].obey(*order, now));
+      }
+    }
+  }
+  return {hosts[0].guests().count(), hosts[1].guests().count()};
+}
+
+TEST(StandInCollector, GoesBeyondAHostsLowestRecentSpeedOnlyForWhatNobodyElseCanTake) {
+  EXPECT_EQ(guests_after_a_dip(160), (std::vector<std::uint64_t>{80, 80}));
+  EXPECT_EQ(guests_after_a_dip(250), (std::vector<std::uint64_t>{155, 95}));
+  EXPECT_EQ(guests_after_a_dip(400), (std::vector<std::uint64_t>{190, 95}));
+}
+
+// Hosts 1 and 2 have 100 seats each, and room for 300 and 1,100 guests.
+TEST(StandInCollector, LeavesAllItsStandInsAboutEquallyFull) {
+  const Homes homes{.seats = {400, 100, 100}};
+  Decider decider(homes, 0, Instant());
+  std::array<std::uint64_t, 3> guests{};
+  for (Instant now; now < Instant(1s); now += 100ms) {
+    for (const std::uint32_t host : {1, 2}) {
+      const std::uint32_t room = host == 1 ? 300 : 1100;
+      decider.hear(
+          host,
+          HostBeat{.host_time = now, .is_able = true, .carries = 100, .plays = 100, .room = room},
+          now);
+    }
+    for (const MessageToHost& sent : decider.review(now)) {
+      if (const auto* order = std::get_if<GuestOrder>(&sent.message))
+        guests.at(sent.host) = order->guests.count();
+    }
+  }
+  EXPECT_EQ(guests[1], 50);
+  EXPECT_EQ(guests[2], 350);
+}
+
+// The second collector hears host 1, and the first vouches for host 0.
+bool deals_despite_a_vouch(Duration its_round_trip, Duration own_round_trip) {
+  const Homes homes{.seats = {10}};
+  Decider decider(homes, 1, Instant());
+  for (Instant now; now < Instant(5s); now += 100ms) {
+    decider.hear(1, HostBeat{.host_time = now, .is_able = true, .room = 10}, now);
+    decider.hear(1, Vouch{.collector_time = now, .round_trip = its_round_trip, .covered = {1}},
+                 now);
+    decider.hear(1, Vouch{.collector = 1, .collector_time = now, .round_trip = own_round_trip},
+                 now);
+    for (const MessageToHost& sent : decider.review(now)) {
+      if (std::holds_alternative<GuestOrder>(sent.message)) return true;
+    }
+  }
+  return false;
+}
+
+TEST(StandInCollector, HeedsAVouchUnlessItWasFarSlowerThanAnother) {
+  EXPECT_FALSE(deals_despite_a_vouch(410ms, 10ms));
+  EXPECT_TRUE(deals_despite_a_vouch(411ms, 10ms));
+  EXPECT_FALSE(deals_despite_a_vouch(2s, 1600ms));
 }
 
 // Hosts 1 and 2 both have the first `places` of host 0's ten, which the first collector vouches

@@ -28,9 +28,9 @@ TEST(LayerChecksum, HasItsKnownAnswers) {
   };
   EXPECT_EQ(of(0, 100), (Checksum{0x12518f96c69c751a, 0x3fe322fa684a07aa}));
   EXPECT_EQ(of(1, 1), (Checksum{0xf23b6c41e3e883e3, 0x8713eb1555aa41b4}));
-  EXPECT_EQ(of(170, 100), (Checksum{0x52030ea5f86b2bac, 0xb96e9415274b808c}));
-  EXPECT_EQ(of(4096, 64), (Checksum{0xffaf8ffbdcdf9588, 0x2d902dc98dcaa5c0}));
-  EXPECT_EQ(of(70000, 1400), (Checksum{0xc46ac3824f681f64, 0xaf382e367e95c863}));
+  EXPECT_EQ(of(170, 100), (Checksum{0xc166c4f2e59435cd, 0x887f79555a023c47}));
+  EXPECT_EQ(of(4096, 64), (Checksum{0x4c47076ecdcb20ca, 0xf0db1fa98e53db10}));
+  EXPECT_EQ(of(70000, 1400), (Checksum{0xc4370c5338f3dfed, 0xaf382e367e95c868}));
 }
 
 TEST(LayerChecksum, CoversAllOfTheIdentity) {
@@ -107,15 +107,17 @@ TEST_P(Scattered, PacketsPassWithTheChecksumOfTheirJoinedBytes) {
   }
 }
 
-// With 120 bytes of video, a share can lie in two strips.
+// With 120 bytes of video, a share can lie in two strips. With 64 or 128 it begins a line.
 TEST_P(Scattered, NoFlipPassesInVideoPaddingOrTrailer) {
-  for (const std::uint32_t sources : {1, 2, 3, 7, 21}) {
-    const Received layer(random_bytes(sources * 120 - 5, 1), 120);
-    for (const PacketOut packet : layer.packets.packets()) {
-      for (std::size_t at = 0; at < layer.identity.payload_bytes(); ++at) {
-        packet[at] ^= 1 << at % 8;
-        ASSERT_FALSE(layer.verify(kernel())) << sources << " packets, at " << at;
-        packet[at] ^= 1 << at % 8;
+  for (const std::uint32_t video : {120, 64, 128}) {
+    for (const std::uint32_t sources : {1, 2, 3, 7, 21, 40}) {
+      const Received layer(random_bytes(sources * video - 5, 1), video);
+      for (const PacketOut packet : layer.packets.packets()) {
+        for (std::size_t at = 0; at < layer.identity.payload_bytes(); ++at) {
+          packet[at] ^= 1 << at % 8;
+          ASSERT_FALSE(layer.verify(kernel())) << sources << " packets, at " << at;
+          packet[at] ^= 1 << at % 8;
+        }
       }
     }
   }

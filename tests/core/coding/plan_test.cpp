@@ -53,6 +53,16 @@ TEST(Plan, KeepsItsShuffledCodeFromTheFourthFormat) {
   EXPECT_FALSE(is_consistent(segment.in_version(3).plan));
 }
 
+TEST(Plan, HasDealtRowsOnlyFromTheFifthFormatAndDrawnOnesOnlyBefore) {
+  const MadeUpSegment segment({{3750, 90, kAnyShuffled}}, 100);
+  ASSERT_TRUE(segment.plan.allocation.layers[0].has_count_law());
+  EXPECT_EQ(parse_plan(serialize(segment.plan)), segment.plan);
+  for (Plan plan : {segment.plan, segment.in_version(4).plan}) {
+    plan.coding_version = 4 + kCodingVersion - plan.coding_version;
+    EXPECT_FALSE(is_consistent(plan));
+  }
+}
+
 TEST(Plan, OneOfTheFirstFormatKeepsItsBytesAndDigest) {
   const Plan plan = some_plan(1);
   EXPECT_EQ(digest(plan), 2918351233967578451U);

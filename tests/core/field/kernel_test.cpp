@@ -108,7 +108,7 @@ TEST_P(Kernels, AddStripsOfAnyLengthWithZerosAfterThem) {
       program.push_back(shape.of_scratch(0));
       AlignedBytes sum(expected.size(), 0xee);
       strips.for_each(shape, packets, bytes, 1, [&](const Strip& strip) {
-        kernel().add_strips(strip.base, program, packets.size(), strip.lines);
+        kernel().add_strips(strip.base, {program, packets.size()}, strip.lines);
         std::copy_n(strip.base + program.back(), strip.lines * kCacheLine, &sum[strip.at]);
       });
       EXPECT_EQ(sum, expected) << bytes << " in strips of " << shape.lines;

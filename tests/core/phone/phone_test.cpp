@@ -332,6 +332,20 @@ TEST(Phone, ReadsExactlyKOfTheShuffledPacketsThatItHeardAloneOrInABatch) {
   EXPECT_THAT(read, testing::Each(kSources));
 }
 
+TEST(Phone, SuffersOnlyItsOwnFlipsInABatch) {
+  for (const double corrupt : {0.003, 0.03}) {
+    Stage stage({{2000, 60, kAnyShuffled}, {6000, 110, kAnyShuffled}});
+    stage.channel = {IndependentLoss{{0.1, 0.5}}, corrupt};
+    Phones& phones = stage.tune();
+    std::vector<Outcome> together(1000);
+    phones.play_all({0, together.size()}, together);
+    for (std::uint32_t phone = 0; phone < together.size(); ++phone)
+      ASSERT_EQ(phones.explain(phone).outcome, together[phone]) << phone;
+    EXPECT_THAT(together, testing::Contains(Outcome{1, Cause::kFailed}));
+    EXPECT_THAT(together, testing::Contains(Outcome{2, Cause::kNone}));
+  }
+}
+
 TEST(Phone, ChoosesTheSameShuffledPacketsIfThoseThatItLostAreMissing) {
   Stage stage({{4000, 160, kAnyShuffled}});
   Random random(Stream::kLosses, {});
@@ -406,11 +420,10 @@ TEST(Phone, ChoosesThePacketsFromRoundsThatRelease050Did) {
 }
 
 TEST(Phone, ChoosesTheSameShuffledPacketsInEveryBuild) {
-  for (const std::uint32_t version : {4U, kCodingVersion}) {
-    EXPECT_EQ(
-        digest_under_corruption(version, {{6000, 150, kAnyShuffled}, {15'000, 380, kAnyShuffled}}),
-        8892763034175296286U);
-  }
+  const std::initializer_list<LayerWish> layers{{6000, 150, kAnyShuffled},
+                                                {15'000, 380, kAnyShuffled}};
+  EXPECT_EQ(digest_under_corruption(4, layers), 8892763034175296286U);
+  EXPECT_EQ(digest_under_corruption(kCodingVersion, layers), 13406513349135232155U);
 }
 
 TEST(Phone, BlamesTheFeedOnlyWhereMissingSlotsLeftItShort) {

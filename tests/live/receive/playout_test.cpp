@@ -5,6 +5,7 @@
 
 #include <functional>
 
+#include "core/base/random.h"
 #include "layercast/encoder.h"
 #include "live/three_renditions.h"
 #include "support/made_up_segment.h"
@@ -71,6 +72,21 @@ class Playing : public testing::Test {
   std::map<std::uint32_t, ReceiveReport> reports;
 };
 
+TEST_F(Playing, ASegmentWhoseEndCameLateIsDueThatMuchLater) {
+  LoadedScenario loaded =
+      three_renditions({"video.chunk_ms=100", "video.layer_kbps=[40, 50, 60]", "budget=300"});
+  loaded.scenario.early_slots = 50;
+  state = std::make_shared<BroadcastPlan::State>(loaded);
+  plan = BroadcastPlan(state);
+  encoder = PacketEncoder(plan, {1});
+  send(0, 0s, [](const TimedPacket& packet) { return packet.air_time < 1s; });
+  ASSERT_FALSE(air.empty());
+  send(0, 900ms, [](const TimedPacket& packet) { return packet.air_time >= 1s; });
+  listen();
+  EXPECT_THAT(order, ElementsAre("0:3"));
+  EXPECT_EQ(times[0], 1900ms + kLeadingIn);
+}
+
 TEST_F(Playing, GivesTheBestAtTheDeadlineOrAsSoonAsItCannotGetBetter) {
   for (const std::uint32_t segment : {0, 1, 2, 5, 6}) send(segment, segment * 1s);
   send(3, 3s, only_renditions_to(1));
@@ -83,6 +99,34 @@ TEST_F(Playing, GivesTheBestAtTheDeadlineOrAsSoonAsItCannotGetBetter) {
   EXPECT_EQ(times[4], 4s + kDeadline);
   EXPECT_LT(times[6], 6s + 1500ms);
   EXPECT_EQ(reports[6].packets, 130);
+}
+
+TEST_F(Playing, CountsAsLostOnlyWhatWasSent) {
+  const std::vector<std::vector<std::string>> plans{
+      {"budget=5000"},
+      {"budget=5000", "coding.scheme=plain"},
+      {"budget=1100", "video.layer_kbps=[80, 160, 320]", "coding.packets=[200, 280, 450]"},
+      {"budget=1500", "video.layer_kbps=[80, 160, 320]"}};
+  for (const std::vector<std::string>& settings : plans) {
+    SCOPED_TRACE(testing::PrintToString(settings));
+    state = std::make_shared<BroadcastPlan::State>(three_renditions(settings));
+    plan = BroadcastPlan(state);
+    encoder = PacketEncoder(plan, {1});
+    air.clear();
+    Random random(Stream::kLosses, {1});
+    const std::vector<Hears> channels{
+        only_renditions_to(3), only_renditions_to(2),
+        [&](const TimedPacket&) { return random.below(100) >= 30; },
+        [](const TimedPacket& packet) { return packet.air_time < 600ms; }};
+    for (std::uint32_t segment = 0; segment < channels.size(); ++segment)
+      send(segment, segment * 1s, channels[segment]);
+    listen();
+    EXPECT_EQ(reports.at(0).packets_lost, 0);
+    EXPECT_LE(reports.at(1).packets_lost, reports.at(1).packets / 100);
+    const double sent = reports.at(0).packets;
+    for (const std::uint32_t segment : {2, 3})
+      EXPECT_NEAR(reports.at(segment).packets + reports.at(segment).packets_lost, sent, sent / 30);
+  }
 }
 
 TEST_F(Playing, KnowsTheDeadlineThoughTheFirstPacketsAreLostAndTheSenderWasLate) {
@@ -135,6 +179,7 @@ TEST_F(Playing, WithSignedLayersKeepsTheSameTimesAndOutlivesAStrayDatagram) {
   listen();
   EXPECT_THAT(order, ElementsAre("0:3", "1:1", "3:2"));
   EXPECT_EQ(times[0], kLeadingIn);
+  EXPECT_EQ(reports.at(0).packets, 130);
   EXPECT_EQ(reports.at(2).rendition, 0);
 }
 

@@ -25,6 +25,7 @@ TEST_F(Cutting, GivesEachGopWithItsSound) {
                                made_up_clip({.start = start + 1s, .pictures = 7}),
                                made_up_clip({.start = start + 1280ms})};
   EXPECT_THAT(cutter.push(transport_stream_of(gops)), ElementsAre(gops[0], gops[1]));
+  EXPECT_FALSE(cutter.has_broken_off());
   EXPECT_THAT(cutter.finish(), ElementsAre(gops[2]));
   EXPECT_EQ(complaints.text, "");
 }
@@ -43,6 +44,7 @@ TEST_F(Cutting, GoesOnAfterTheEncoderStartsAgain) {
   const Clip after = made_up_clip({});
   EXPECT_THAT(cutter.push(transport_stream_of({before})), IsEmpty());
   EXPECT_THAT(cutter.push(transport_stream_of({after})), ElementsAre(before));
+  EXPECT_TRUE(cutter.has_broken_off());
   EXPECT_THAT(cutter.finish(), ElementsAre(after));
   EXPECT_FALSE(complaints.has_lasting);
 }
@@ -50,9 +52,36 @@ TEST_F(Cutting, GoesOnAfterTheEncoderStartsAgain) {
 TEST_F(Cutting, NamesTheCureForKeyFramesThatAreTooFarApart) {
   const Clip good = made_up_clip({.start = 4s});
   EXPECT_THAT(cutter.push(transport_stream_of({made_up_clip({.pictures = 50}), good})), IsEmpty());
-  EXPECT_THAT(complaints.text, HasSubstr("-force_key_frames 'expr:gte(t,n_forced*1)'"));
+  EXPECT_THAT(
+      complaints.text,
+      HasSubstr("-force_key_frames 'expr:gte(t+0.0001,n_forced*1)' -flags +cgop -forced-idr 1"));
   EXPECT_TRUE(complaints.has_lasting);
   EXPECT_THAT(cutter.finish(), ElementsAre(good));
+}
+
+TEST_F(Cutting, LeavesOutTheSoundOfAPauseInThePictures) {
+  Clip paused = made_up_clip({.pictures = 100});
+  std::erase_if(paused.units,
+                [](const MediaUnit& unit) { return unit.is_picture() && unit.pts >= 200ms; });
+  EXPECT_THAT(cutter.push(transport_stream_of({paused, made_up_clip({.start = 6s})})),
+              ElementsAre(made_up_clip({.pictures = 5})));
+}
+
+TEST_F(Cutting, APictureThatStandsAloneLastsASegment) {
+  Clip still = made_up_clip({.pictures = 1});
+  still.length = 2s;
+  const std::vector<Clip> gops = cutter.push(transport_stream_of({still, still}));
+  ASSERT_EQ(gops.size(), 1);
+  EXPECT_EQ(gops[0].length, 1s);
+}
+
+TEST_F(Cutting, NamesTheCureForOpenGops) {
+  Clip open = made_up_clip({.reordering = 200ms});
+  open.tracks[0].type = 0x02;
+  open.units[2].pts = -kPicture;
+  EXPECT_THAT(cutter.push(transport_stream_of({open})), IsEmpty());
+  EXPECT_THAT(complaints.text, HasSubstr("-flags +cgop -sc_threshold"));
+  EXPECT_FALSE(complaints.has_lasting);
 }
 
 TEST_F(Cutting, NamesAnotherFormat) {

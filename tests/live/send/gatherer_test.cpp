@@ -3,7 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "live/made_up_video.h"
+#include "live/send/pacer.h"
 
 namespace layercast {
 namespace {
@@ -16,6 +19,12 @@ class Gathering : public testing::Test {
   void add(std::size_t rendition, MediaTime start, int pictures = 25) {
     gatherer.add(rendition, made_up_clip({.start = start, .pictures = pictures, .seed = rendition}),
                  now);
+  }
+
+  // Only that encoder gives bytes meanwhile.
+  void run_on(std::size_t rendition, Duration time) {
+    now += time;
+    gatherer.hear(rendition, now);
   }
 
   // As "2000+1000:1-", for its start, its length, and the renditions that it has.
@@ -95,9 +104,10 @@ TEST(GatheringAtAnyRate, EachForcedKeyFrameEndsASegment) {
 }
 
 TEST_F(Gathering, WaitsOnceForARenditionThatStopsAndTakesItBack) {
+  gatherer.hear(1, now);
   add(0, 2s);
   EXPECT_EQ(take(), "");
-  now += Gatherer::kPatience;
+  run_on(0, Pacer::kLongestWait - 100ms);
   EXPECT_EQ(take(), "2000+1000:1-");
   add(0, 3s);
   EXPECT_EQ(take(), "3000+1000:1-");
@@ -114,10 +124,10 @@ TEST_F(Gathering, WaitsForTheLowestWhileItRunsAndNeverRepeatsItsPast) {
   add(1, 2s);
   EXPECT_EQ(take(), "2000+1000:12");
   add(1, 3s);
+  run_on(0, 1900ms);
+  gatherer.hear(1, now);
   EXPECT_EQ(take(), "");
-  now += 1900ms;
-  EXPECT_EQ(take(), "");
-  now += 100ms;
+  run_on(1, Pacer::kLongestWait - 100ms);
   EXPECT_EQ(take(), "3000+1000:-2");
   add(1, 4s);
   EXPECT_EQ(take(), "4000+1000:-2");
@@ -129,9 +139,66 @@ TEST_F(Gathering, WaitsForTheLowestWhileItRunsAndNeverRepeatsItsPast) {
   EXPECT_EQ(take(), "5000+1000:12");
 }
 
+TEST_F(Gathering, WaitsThroughAStallOfAllEncoders) {
+  gatherer.hear(1, now);
+  add(0, 2s);
+  now += 1s;
+  EXPECT_EQ(take(), "");
+}
+
+struct Gathered {
+  int with_both = 0;
+  Duration longest_wait{};
+  Duration last_wait{};
+};
+
+// Twenty seconds of the lower encoder. The upper one begins `lag` later, and takes `pace` times as
+// long.
+Gathered gathered_with(Duration segment, Duration lag, double pace = 1) {
+  Complaints complaints;
+  Gatherer gatherer(2, std::chrono::round<MediaTime>(segment), complaints.complainer());
+  const auto pictures = static_cast<int>(segment / 40ms);
+  Gathered gathered;
+  std::array<int, 2> given{};
+  for (Duration now{}; now < 20s; now += 10ms) {
+    for (const std::size_t rendition : {0, 1}) {
+      const Duration encoded = rendition == 0 ? now : from_seconds(to_seconds(now - lag) / pace);
+      if (encoded >= 0s) gatherer.hear(rendition, Instant(now));
+      if (encoded < segment * (given[rendition] + 1)) continue;
+      const MediaTime start = kPicture * pictures * given[rendition]++;
+      gatherer.add(rendition, made_up_clip({.start = start, .pictures = pictures}), Instant(now));
+    }
+    while (const std::optional<RenditionClips> clips = gatherer.take(Instant(now))) {
+      gathered.with_both += clips->back() ? 1 : 0;
+      gathered.last_wait = now - std::chrono::round<Duration>(clips->front().value().end());
+      gathered.longest_wait = std::max(gathered.longest_wait, gathered.last_wait);
+    }
+  }
+  return gathered;
+}
+
+TEST(GatheringFromALaggingEncoder, WaitsJustAsLongAsItLags) {
+  for (const Duration segment : {200ms, 1000ms, 2000ms}) {
+    for (const Duration lag : {90ms, 730ms, 2390ms}) {
+      const Gathered gathered = gathered_with(segment, lag);
+      EXPECT_EQ(gathered.with_both, (20s - lag) / segment);
+      EXPECT_LE(gathered.longest_wait, lag + 10ms);
+    }
+  }
+}
+
+TEST(GatheringFromALaggingEncoder, IsHeldUpOnlyOnceByOneThatCannotKeepUp) {
+  for (const Duration segment : {200ms, 1000ms}) {
+    for (const Gathered gathered : {gathered_with(segment, 4s), gathered_with(segment, 0s, 1.4)}) {
+      EXPECT_EQ(gathered.longest_wait, Gatherer::kPatience);
+      EXPECT_EQ(gathered.last_wait, 0s);
+    }
+  }
+}
+
 TEST_F(Gathering, LeavesOutARenditionWhoseKeyFramesAreElsewhere) {
-  for (int second = 2; second < 6; ++second) {
-    add(1, 1s * second + 400ms);
+  for (int second = 2; second < 10; ++second) {
+    add(1, 1s * second + (second < 6 ? -600ms : 400ms));
     add(0, 1s * second);
     EXPECT_EQ(take(), std::to_string(second) + "000+1000:1-");
     now += 1s;
@@ -146,6 +213,15 @@ TEST_F(Gathering, GoesOnWhenAllEncodersStartAgain) {
   }
   EXPECT_EQ(take(), "6000+400:12");
   EXPECT_EQ(take(), "2000+1000:12");
+}
+
+TEST_F(Gathering, GivesWhatBrokeOffWithoutWaitingForMore) {
+  for (const std::size_t rendition : {0, 1}) {
+    EXPECT_EQ(take(), "");
+    add(rendition, 6s, 10);
+    gatherer.break_off(rendition);
+  }
+  EXPECT_EQ(take(), "6000+400:12");
 }
 
 TEST_F(Gathering, RefusesTwoCodecs) {

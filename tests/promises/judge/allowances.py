@@ -104,12 +104,15 @@ class Allowances:
         unplanned: frozenset[int] = frozenset(),
         sent_whole: Set[tuple[str, int]] = frozenset(),
         fed_hosts: Callable[[int], Set[int]] = lambda _: frozenset(),
+        previewing_hosts: Callable[[int], Set[int]] = lambda _: frozenset(),
     ) -> None:
         """`outages` are those of the store that faults explain. `unplanned` never had a plan.
 
         `sent_whole` has each tower and segment of which the recorder heard every slot.
-        `fed_hosts` gives those whose batch of a segment lacks no slot.
+        `fed_hosts` gives those whose batch of a segment lacks no slot, and `previewing_hosts` those
+        whose preview of it counts.
         """
+        self._previewing_hosts = previewing_hosts
         self._fed_hosts = fed_hosts
         self._sent_whole = sent_whole
         self._timeline = timeline
@@ -266,6 +269,7 @@ class Allowances:
         self._grant(
             kill, range(self._first_in_turn(kill, stopped), self._up_again(kill)), Excuse.DOWN
         )
+        unseen_until = self._may_have_run_unseen_until(kill)
         for segment in range(first, beyond):
             if not self._surely_on_offer(kill, segment):
                 due = self._timeline.segment_at(self._timeline.turn(segment)[1] + WITNESS_S)
@@ -273,9 +277,9 @@ class Allowances:
                 self._grant(kill, range(segment, segment + 1), unproven)
             if not kill.spares_the_node and self._may_have_been_unfed(kill, stopped, segment):
                 self._grant(kill, range(segment, segment + 1), UNPROVEN)
-            if not kill.spares_the_node and self._may_have_run_unseen(kill, segment):
+            if not kill.spares_the_node and self._timeline.air_time(segment) < unseen_until:
                 self._grant(kill, range(segment, segment + 1), UNPROVEN)
-            throughout = self._timeline.air_time(segment), self._timeline.deadline(segment)
+            throughout = self._first_chance(kill, segment), self._timeline.deadline(segment)
             if not kill.spares_the_node and self._timeline.lasted(kill, throughout):
                 self._grant(kill, range(segment, segment + 1), Excuse.DEAD)
         # A process that never finds the feed never learns the run, and has nothing to report.
@@ -289,6 +293,12 @@ class Allowances:
                 since = max(since, kill.start - BYPASS_S)
             first = min(first, self._first_unsealed(kill, since))
             self._grant(kill, range(first, beyond), Excuse.UNREPORTED)
+
+    def _first_chance(self, kill: Fault, segment: int) -> float:
+        """A host that is dead from then on leaves no outcome. A head start can bring a preview."""
+        settings, air_time = self._timeline.settings, self._timeline.air_time(segment)
+        has_previewed = index_of(kill.node) in self._previewing_hosts(segment)
+        return min(air_time, settings.opening_s(segment)) if has_previewed else air_time
 
     def _grant_loss(self, loss: Loss) -> None:
         """Without notice, a host is gone only from blocks that left wholly after it did."""
@@ -350,21 +360,18 @@ class Allowances:
             for start, end in self._links.unfed[index_of(kill.node)] + held_up
         )
 
-    def _may_have_run_unseen(self, kill: Fault, segment: int) -> bool:
-        """Whether its batches were reaching no collector, and a parent died that knew of them."""
-        timeline = self._timeline
+    def _may_have_run_unseen_until(self, kill: Fault) -> float:
+        """If its batches were reaching no collector, and a parent died that knew of them."""
+        timeline, until = self._timeline, -math.inf
         for other in timeline.faults_of("tower") + timeline.faults_of("host"):
             if other.node == kill.node or other.kind not in KILLS or other.spares_the_node:
                 continue
             # From then on it may have failed to record how the trouble ended.
             stopped = self._hindered_since(other, _keeping_reports_back(other) | {Kind.PAUSE})
-            if (
-                timeline.air_time(segment) < other.start + LEAD_S + timeline.slack_s
-                and stopped < kill.start + MENDING_S + BYPASS_S
-                and self._links.may_have_warned(kill, other, stopped)
-            ):
-                return True
-        return False
+            is_near = stopped < kill.start + MENDING_S + BYPASS_S
+            if is_near and self._links.may_have_warned(kill, other, stopped):
+                until = max(until, other.start + LEAD_S + timeline.slack_s)
+        return until
 
     def _up_again(self, kill: Fault) -> int:
         """A host that cannot find the feed is no longer down soon after it starts."""

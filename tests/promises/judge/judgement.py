@@ -20,6 +20,7 @@ from promises.history import (
     Withheld,
 )
 from promises.judge.allowances import Allowances
+from promises.judge.chunk_rules import check_early_packets
 from promises.judge.export import Cause, export
 from promises.judge.findings import Findings, Rule
 from promises.judge.layer_rules import LayerSample
@@ -72,11 +73,17 @@ def judge(case: Case) -> Findings:
     def fed_hosts(segment: int) -> set[int]:
         return {batch.host for batch in case.run.batches(segment) if not batch.lacked_slots}
 
+    @functools.cache
+    def previewing(segment: int) -> set[int]:
+        return {preview.host for preview in case.run.previews(segment)}
+
     def allow(times: Timeline, out: list[Span]) -> Allowances:
-        return Allowances(times, Links(times, addresses), out, unplanned, sent_whole, fed_hosts)
+        links = Links(times, addresses)
+        return Allowances(times, links, out, unplanned, sent_whole, fed_hosts, previewing)
 
     leaves = Leaves(timeline, allow, outages, stalled_outages(case.history, timeline))
     check_plans(case.history, timeline, findings)
+    check_early_packets(case.program, case.run, case.history, findings)
     check_releases(case.history, timeline, findings)
     _check_nodes(case.history, timeline, findings)
     acknowledged = check_reports(case.history, timeline, findings)
@@ -116,7 +123,7 @@ def _check_outcomes(
         check = SegmentCheck(segment, outcomes, reference, timeline, leave, findings)
         check.check_outcomes()
         batches = case.run.batches(segment)
-        check.check_batches(batches, acknowledged)
+        check.check_batches(batches, acknowledged, case.run.previews(segment))
         check.check_supply(batches, withheld)
         stand_ins.add(segment, outcomes, check.unchanged, leave, batches)
         margins.add(segment, outcomes, reference)

@@ -42,6 +42,7 @@ class Links:
         self._first_tier = hosts[:FIRST_TIER]
         self._names = np.array([*hosts, *TOWERS, *COLLECTORS, *STORES])
         self._roles = np.array([role_of(name) for name in self._names])
+        self._masks: dict[tuple[str, ...], Mask] = {}
         self._hosts, self._towers, self._collectors = map(
             self._named, ("host", "tower", "collector")
         )
@@ -176,7 +177,9 @@ class Links:
         return bool(apart) and not any(map(disturbs, near))
 
     def _named(self, *nodes_or_roles: str) -> Mask:
-        named: Mask = np.isin(self._names, nodes_or_roles) | np.isin(self._roles, nodes_or_roles)
+        if (named := self._masks.get(nodes_or_roles)) is None:
+            named = np.isin(self._names, nodes_or_roles) | np.isin(self._roles, nodes_or_roles)
+            self._masks[nodes_or_roles] = named
         return named
 
     def _passes(self, faults: list[Fault]) -> Pairs:

@@ -1,6 +1,7 @@
 """Holds every outcome against the simulation, the faults and the stored batches."""
 
-from collections.abc import Set
+from collections.abc import Sequence, Set
+from dataclasses import replace
 
 import numpy as np
 
@@ -16,6 +17,7 @@ from promises.run_directory import Batch
 ONLY_STALLED = "outcomes that only a stall can have changed"
 OVERDUE = "blocks that came late to an untouched host"
 WITHHELD = "blocks that an untouched host held back"
+PREVIEWED = "previews that took the place of a batch"
 OVERRULED = "timely guests that gave way to a late try at home"
 # A guest is held to these by what befell its stand-in.
 OF_THE_PLAYER = Excuse.LOWER | Excuse.FROZEN | Excuse.DEAD | Excuse.UNFED
@@ -48,10 +50,10 @@ class SegmentCheck:
         self._players = self._homes if run.host is None else run.host
         self._is_guest: Mask = self._reported & (self._players != self._homes)
         self._excuses = leave.excuses.copy()
-        for player in np.unique(self._players[self._is_guest]).tolist():
-            guests = self._is_guest & (self._players == player)
-            self._excuses[guests] &= np.uint16(Excuse.UNPROMISED)
-            self._excuses[guests] |= np.uint16(leave.of_guests.get(player, 0) & OF_THE_PLAYER)
+        players = range(self._players.max() + 1)
+        granted = np.array([leave.of_guests.get(p, 0) & OF_THE_PLAYER for p in players], np.uint16)
+        self._excuses[self._is_guest] &= np.uint16(Excuse.UNPROMISED)
+        self._excuses[self._is_guest] |= granted[self._players[self._is_guest]]
         self._present = self._reported & (run.absent == Absence.PRESENT)
         self.unchanged: Mask = (
             self._present & (run.layer == simulated.layer) & (run.cause == simulated.cause)
@@ -78,16 +80,21 @@ class SegmentCheck:
             self._check_absences()
             self._check_changes()
 
-    def check_batches(self, batches: list[Batch], acknowledged: Reports) -> None:
+    def check_batches(
+        self, batches: list[Batch], acknowledged: Reports, previews: Sequence[Batch] = ()
+    ) -> None:
         stored = {(batch.host, batch.incarnation) for batch in batches}
         for host, _ in set(acknowledged.writers_of(self._segment)) - stored:
             self._complain(Rule.DURABLE, f"the run lacks an acknowledged batch of host-{host + 1}")
+        if previews:
+            self._findings.figures[PREVIEWED] += len(previews)
+        batches = [*batches, *previews]
         if len({digest for batch in batches for digest in batch.plans_heard}) > 1:
             self._complain(Rule.ONE_PLAN, "the hosts heard two plans")
 
         # A batch does not say whether its claim of a cut was granted, but a guest shows it.
         excused = self._is_guest & (self._leave.excuses & np.uint16(ABSENT) != 0)
-        contest = Contest(self._timeline.settings, batches, excused)
+        contest = Contest(self._timeline.settings, list(map(self._as_believed, batches)), excused)
         altered = ~self._reported | (self._run.layer != contest.layers)
         self._forbid(Rule.DURABLE, contest.is_entered & altered & ~contest.overruled)
         self._forbid(Rule.DEADLINE, contest.overruled & (altered | self._is_guest))
@@ -95,6 +102,14 @@ class SegmentCheck:
         self._forbid(Rule.COUNTED_ONCE, self._reported & (self._players != contest.players))
         if contest.overruled.any():
             self._findings.figures[OVERRULED] += int(contest.overruled.sum())
+
+    def _as_believed(self, batch: Batch) -> Batch:
+        """No guest counts if its stand-in is ruled cut off, or never has its clock confirmed."""
+        may_be_absent = self._leave.of_guests.get(batch.host, 0) & ABSENT
+        is_suspect = may_be_absent and (batch.unconfirmed or batch.claims_a_zone)
+        if is_suspect and not (self._is_guest & (self._players == batch.host)).any():
+            return replace(batch, guests=())
+        return batch
 
     def check_supply(self, batches: list[Batch], withheld: Set[tuple[int, int]]) -> None:
         """A small crowd would not feel a late block. `withheld` has segments and their hosts."""

@@ -65,7 +65,8 @@ class Contest:
         for batch in _that_stand(batches):
             seats = settings.phones_of(batch.host)
             was_away = batch.lacked_slots or batch.claims_an_excuse
-            judged = replace(batch, absent=batch.absent | excused[seats] & was_away)
+            may_be_absent = was_away or batch.claims_a_zone
+            judged = replace(batch, absent=batch.absent | excused[seats] & may_be_absent)
             ranks = standings(judged) * STANDING + batch.layers * LAYER
             at_home[seats] = np.minimum(at_home[seats], ranks)
             if was_away or batch.stands_for_a_gap:

@@ -16,7 +16,7 @@ from promises.judge.export import Mask, Outcomes
 from promises.judge.findings import Findings, Rule
 from promises.judge.stalls import Leave
 from promises.judge.timeline import Timeline, overlap
-from promises.run_directory import Batch
+from promises.run_directory import Batch, Settings
 
 # No phone is out for longer, or for two segments if that is more.
 LONGEST_OUT_S = 2.0
@@ -29,6 +29,11 @@ LEFT_OUT = "outcomes of phones that were out for too long"
 BYSTANDERS = "guests whose home was well, beside a fault"
 LINGERING = "guests whose home was well, with no recent fault"
 WENT_HOME = "phones that went home"
+
+
+def longest_out(settings: Settings) -> int:
+    """In segments."""
+    return max(2, math.floor(LONGEST_OUT_S / settings.segment_s))
 
 
 class StandInCheck:
@@ -47,7 +52,7 @@ class StandInCheck:
         for fault in faults:
             if fault.role == "host" and index_of(fault.node) < settings.hosts:
                 self._troubles[index_of(fault.node)].append(fault.span)
-        self._longest_out = max(2, math.floor(LONGEST_OUT_S / settings.segment_s))
+        self._longest_out = longest_out(settings)
         self._homes = settings.hosts_of(np.arange(settings.phones))
         # By phone.
         self._out_for = np.zeros(settings.phones, np.int64)
@@ -66,7 +71,9 @@ class StandInCheck:
                 self._findings.violate(Rule.ISOLATION, f"segment {segment} has unwanted guests")
             return
         counted = (run.rows > 0) & (run.host != self._homes)
-        for pair, count in Counter(zip(run.host[counted], self._homes[counted])).items():
+        pairs = run.host[counted] * settings.hosts + self._homes[counted]
+        for number, count in np.transpose(np.unique(pairs, return_counts=True)).tolist():
+            pair = divmod(number, settings.hosts)
             self._outcomes[pair] += count
             self._segments[pair].add(segment)
         self._count(STOOD_IN, counted)

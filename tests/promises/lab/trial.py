@@ -88,8 +88,10 @@ def enter_namespaces() -> None:
     subprocess.run(["mount", "-t", "tmpfs", "run", "/run"], check=True)
 
 
-def conduct(trial: Trial, program: Path, home: Path) -> Findings:
-    """Leaves the run, the history, every node's log and findings.json in `home`."""
+def hold(trial: Trial, program: Path, home: Path) -> tuple[list[Fault], Counter[str]]:
+    """Leaves the run, the history and every node's log in `home`. Returns the faults as they
+    struck, and the lab's meters.
+    """
     home.mkdir(parents=True)
     witness = Witness()
     try:
@@ -99,6 +101,12 @@ def conduct(trial: Trial, program: Path, home: Path) -> Findings:
         (home / "delays.txt").write_text("".join(f"{delay}\n" for delay in witness.delays))
     faults += stalls
     write_faults(home / "faults.csv", faults)
+    return faults, meters
+
+
+def conduct(trial: Trial, program: Path, home: Path) -> Findings:
+    """Holds it, judges it, and adds findings.json."""
+    faults, meters = hold(trial, program, home)
     run = RunDirectory(home / "run")
     simulations = _simulate(trial, program, home, run.settings.phones)
     history = History.read(home / "history", run.settings.run)

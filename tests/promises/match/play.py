@@ -14,6 +14,7 @@ from promises.faults import Fault, Kind, index_of, write_faults
 from promises.history import now
 from promises.judge.export import export
 from promises.judge.findings import Findings, Rule
+from promises.judge.stand_in_rules import STOOD_IN
 from promises.judge.verdict_rules import Tally
 from promises.lab.witness import Witness
 from promises.match.machines import Machines
@@ -86,7 +87,7 @@ class _Play:
         if name == "run":
             words.append(f"--cluster={self._machines.cluster}")
             words.append(f"--receivers-per-host={match.receivers_per_host}")
-            words.append("--stand-ins=never")  # The recount is of absences.
+            words.append(f"--stand-ins={'always' if match.stand_ins else 'never'}")
         return list(map(str, words))
 
     def _await_nodes(self) -> str | None:
@@ -141,8 +142,15 @@ class _Play:
         for kind in ("gone", "cut_off"):
             count = verdict["absences"].get(kind, 0)
             self._findings.figures[f"outcomes absent: {kind}"] = count
-            if not count:
+            if not count and not self._match.stand_ins:
                 self._findings.violate(Rule.EVIDENCE, f"no phone was {kind}")
+        if self._match.stand_ins:
+            self._findings.figures[STOOD_IN] = verdict["stood_in"]
+            struck = {fault.node for fault in self._faults if fault.role == "host"}
+            if unhelped := struck - {pair["for"] for pair in verdict["stand_ins"]}:
+                self._findings.violate(Rule.EVIDENCE, f"nobody stood in for {sorted(unhelped)}")
+            if verdict["needs_excuses"]:
+                self._findings.violate(Rule.VERDICT, "it needs an excuse, in spite of stand-ins")
         self._findings.figures["outcomes in doubt"] = verdict["causes"].get("in_doubt", 0)
         for log in self._home.glob("nodes/*/log"):
             if "and starts again" in log.read_text():
@@ -162,7 +170,8 @@ class _Play:
         recount, tally = Recount(run.settings, faults, findings), Tally(run.settings)
         exports = (export(self._program, self._home / n, run.settings) for n in ("run", "simulate"))
         for segment, (exported, simulated) in enumerate(zip(*exports, strict=True)):
-            recount.add(segment, run.batches(segment), exported, simulated)
+            batches = run.batches(segment) + run.previews(segment)
+            recount.add(segment, batches, exported, simulated)
             tally.add(exported, simulated, exported.rows > 0, run.has_plan(segment))
         tally.check_verdict(verdict, findings)
         if findings.figures[UNTOUCHED] < findings.figures["outcomes scheduled"] / 4:

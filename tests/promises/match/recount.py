@@ -14,8 +14,9 @@ import numpy as np
 from promises.faults import MACHINE, Fault, Kind, index_of, role_of
 from promises.judge.export import Absence, Cause, Mask, Numbers, Outcomes
 from promises.judge.findings import Findings, Rule
+from promises.judge.stand_in_rules import longest_out
 from promises.judge.timeline import LEAD_S, overlap, widened
-from promises.run_directory import Batch, Settings
+from promises.run_directory import Batch, Settings, seats_at
 
 # The lab learns the run time only from what the operator prints.
 SLACK_S = 0.25
@@ -44,6 +45,8 @@ class Recount:
         self._hosts = settings.hosts_of(np.arange(settings.phones))
         self._seats = [np.flatnonzero(self._hosts == host) for host in range(settings.hosts)]
         self._counts: dict[str, Counter[str]] = defaultdict(Counter)
+        # By phone: the segments in a row that were unlike the simulation.
+        self._out_for = np.zeros(settings.phones, np.int64)
 
     def add(
         self, segment: int, batches: list[Batch], exported: Outcomes, simulated: Outcomes
@@ -64,12 +67,14 @@ class Recount:
         # A zone's own tower feeds it for a while.
         fed = np.isin(self._hosts, [batch.host for batch in batches if not batch.lacked_slots])
         is_blamed = differs & ~absent & ~fed & (exported.cause != Cause.IN_DOUBT)
+        self._out_for = (self._out_for + 1) * (differs & self._settings.stand_ins)
         for rule, what, phones in (
             (Rule.COUNTED_ONCE, "is not listed once", exported.rows != 1),
             (Rule.COUNTED_ONCE, "has a layer that no batch has", exported.layer > layers),
             (Rule.ISOLATION, "differs from the simulation", differs & ~struck.touched),
             (Rule.ABSENCE, "was there", absent & ~struck.maybe_away),
             (Rule.ABSENCE, "was away", is_blamed & struck.surely_away),
+            (Rule.RECOVERY, "has no stand-in", self._out_for > longest_out(self._settings)),
         ):
             for host in np.unique(self._hosts[phones]).tolist():
                 phone = int(np.argmax(phones & (self._hosts == host)))
@@ -96,6 +101,10 @@ class Recount:
         for batch in batches:
             seats = self._seats[batch.host]
             layers[seats] = np.maximum(layers[seats], batch.layers)
+            for guests in batch.guests:
+                phones = self._seats[guests.home]
+                phones = phones[seats_at(guests.places, len(phones))]
+                layers[phones] = np.maximum(layers[phones], guests.layers)
         return layers
 
     def _struck_in(self, segment: int) -> Struck:

@@ -44,6 +44,8 @@ class Match:
     receivers_per_host: int = 1
     # A cut takes so long to spread, and again to heal.
     cut_edge_s: float = 0
+    # Then the verdict may need no excuse. Otherwise it rests on absences.
+    stand_ins: bool = False
 
     @property
     def host_names(self) -> list[str]:
@@ -166,6 +168,7 @@ SIZES = {
         lost=2,
         replaced=0,
         losses_until_s=3600,
+        stand_ins=True,
     ),
     "many": many_hosts(144),
     "full": FULL,

@@ -86,6 +86,10 @@ TEST(Report, AnIncarnationComesBackWithOrWithoutItsPredecessor) {
   incarnation.mark->unanswered = {7, 0b101};
   incarnation.mark->holdup = {3, 1s, 2s, true, true};
   incarnation.mark->sealed_ahead = {2, 5};
+  incarnation.mark->preview = {3,
+                               {{1, Cause::kLoss}, {2, Cause::kNone}},
+                               {{4, RangeSet({5, 6}), {{1, Cause::kRank}}}},
+                               {77}};
   incarnation.mark->last_roll = Roll{0b110, RangeSet({1, 5})};
   EXPECT_EQ(std::get<Incarnation>(unseal(seal(incarnation))), incarnation);
 }

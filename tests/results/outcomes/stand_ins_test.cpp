@@ -6,6 +6,7 @@
 
 #include "core/base/random.h"
 #include "results/evidence/lost_hosts.h"
+#include "results/evidence/previews.h"
 #include "results/export/export.h"
 #include "support/verdict_test.h"
 
@@ -132,6 +133,84 @@ TEST_F(StandInsTest, AWriteOffOfALostHomeTakesItsDoubtAndKeepsItsGuests) {
   EXPECT_EQ(told["causes"], (Json{{"none", 31}}));
   EXPECT_EQ(told["written_off"], 1);
   EXPECT_EQ(told["stood_in"], 7);
+}
+
+// The home is lost with its batch of segment 2, and host 0 has its phones from the next.
+class PreviewsTest : public StandInsTest {
+ protected:
+  void SetUp() override {
+    StandInsTest::SetUp();
+    preview = home();
+    batch(0, 3).guests = {guests_of(1, {0, 4})};
+  }
+
+  Json causes() {
+    run->store({seal_preview(preview)});
+    return json()["causes"];
+  }
+
+  Batch preview;
+};
+
+TEST_F(PreviewsTest, OneCountsInPlaceOfADoubtWithItsMisses) {
+  preview.outcomes[0] = {0, Cause::kLoss};
+  lose_the_home();
+  EXPECT_EQ(json()["causes"], (Json{{"none", 28}, {"in_doubt", 4}}));
+  EXPECT_EQ(causes(), (Json{{"none", 31}, {"loss", 1}}));
+  EXPECT_EQ(json()["verdict"], "broken");
+  EXPECT_EQ(json()["stood_in"], 4);
+}
+
+TEST_F(PreviewsTest, APhoneThatAStandInPlayedTooCountsOnceAndForItsHome) {
+  stand_in().guests = {guests_of(1, {0, 2})};
+  lose_the_home();
+  EXPECT_EQ(causes(), (Json{{"none", 32}}));
+  EXPECT_EQ(json()["verdict"], "kept");
+  EXPECT_EQ(json()["stood_in"], 4);
+}
+
+TEST_F(PreviewsTest, ThatOfALostStandInHasItsGuests) {
+  std::ranges::fill(batch(0, 2).outcomes, kDown);
+  preview.guests = {guests_of(0, {0, 4})};
+  lose_the_home();
+  EXPECT_EQ(causes(), (Json{{"none", 32}}));
+  EXPECT_EQ(json()["stood_in"], 8);
+}
+
+TEST_F(PreviewsTest, OneGivesWayToItsBatchOrItsDraftWhateverThatSays) {
+  for (const bool is_draft : {false, true}) {
+    SetUp();
+    std::ranges::fill(home().outcomes, kDown);
+    home().is_draft = is_draft;
+    EXPECT_EQ(causes(), (Json{{"none", 28}}));
+  }
+}
+
+TEST_F(PreviewsTest, OneDoesNotImproveOnAnotherProcesssLateTry) {
+  std::ranges::fill(home().outcomes, kLate);
+  home().incarnation = 5;
+  EXPECT_EQ(causes(), (Json{{"none", 28}, {"missed", 4}}));
+}
+
+TEST_F(PreviewsTest, OneThatIsWithdrawnOrDoesNotFitSaysNothing) {
+  for (const bool is_withdrawn : {false, true}) {
+    SetUp();
+    lose_the_home();
+    if (is_withdrawn) {
+      const auto mark = withdrawal_of_previews(preview.incarnation, {2, 3});
+      run->store({seal(Incarnation{.run = kRun, .host = 1, .id = 8, .mark = mark})});
+    } else {
+      preview.outcomes.pop_back();
+    }
+    EXPECT_EQ(causes(), (Json{{"none", 28}, {"in_doubt", 4}}));
+  }
+}
+
+TEST_F(PreviewsTest, OneOfAnotherPlanBreaksTheRun) {
+  preview.plans_heard = {12345};
+  lose_the_home();
+  causes();
+  EXPECT_THAT(reasons().at(0), HasSubstr("more than one plan for segment 2"));
 }
 
 TEST_F(StandInsTest, WhatNobodyPlayedBeforeAHomeCameBackOnAnEmptyDiskIsInDoubt) {

@@ -54,6 +54,15 @@ TEST_F(FaultCostsTest, AHostThatIsKilledAgainBeforeItIsBackSplitsItsGap) {
             "[[[3,9]],[[9,14]],null]");
 }
 
+TEST_F(FaultCostsTest, AHostThatVanishesJustAfterADeadlineIsChargedWithThatSegmentsDoubt) {
+  harm(0, {8, 9}, {0, Cause::kInDoubt});
+  batch(0, 8).doubt = Doubt::kMemory;
+  harm(1, {8, 9}, kLate);
+  const double just_after = to_seconds(run->directory().settings().scenario.deadline_of(8)) + 0.1;
+  EXPECT_EQ(segments_of({{just_after, "host-1", "unreachable"}, {just_after, "host-2", "kill"}}),
+            "[[[8,9]],null,[[8,9]]]");
+}
+
 TEST_F(FaultCostsTest, OverloadIsNoFaultsDoing) {
   harm(0, {2, 20}, kLate);
   harm(1, {12, 13}, kLate);

@@ -66,6 +66,47 @@ std::vector<ClusterMachine> without_luck(std::span<const ClusterMachine> timed) 
   return machines;
 }
 
+// Where phones can move, a machine goes by its own timing, but for two kinds of luck that its probe
+// would not mend. Its phones may have been cheap beside its yardstick, and then every reading is
+// too high. Or it was timed so fast that its own seats fill it once its neighbours wake. See
+// journal/bugs/Z1603-a-host-that-reads-too-fast-keeps-its-phones.md.
+std::vector<ClusterMachine> without_lasting_luck(std::span<const ClusterMachine> timed) {
+  constexpr double kMostAboveTheMedian = 1.25;
+  struct Alike {
+    std::vector<double> costs;
+    std::vector<double> costs_by_yardstick;
+  };
+  const auto is_timed = [](const ClusterMachine& one) {
+    return !one.hosts.empty() && one.speed.costs.phone.yardstick > Duration::zero();
+  };
+  const auto by_yardstick = [](const PhoneCost& cost) {
+    return cost.cores / to_seconds(cost.yardstick);
+  };
+  const auto median = [](std::vector<double>& values) {
+    const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
+    std::ranges::nth_element(values, middle);
+    return *middle;
+  };
+  std::map<std::string, Alike> kinds;
+  for (const ClusterMachine& one : timed) {
+    if (!is_timed(one)) continue;
+    kinds[one.speed.processor].costs.push_back(one.speed.costs.phone.cores);
+    kinds[one.speed.processor].costs_by_yardstick.push_back(by_yardstick(one.speed.costs.phone));
+  }
+  std::vector<ClusterMachine> machines(timed.begin(), timed.end());
+  for (ClusterMachine& one : machines) {
+    if (!is_timed(one)) continue;
+    Alike& alike = kinds.at(one.speed.processor);
+    PhoneCost& cost = one.speed.costs.phone;
+    const double ratio = std::max(by_yardstick(cost), median(alike.costs_by_yardstick));
+    const double cores =
+        std::max(ratio * to_seconds(cost.yardstick), median(alike.costs) / kMostAboveTheMedian);
+    cost = {from_seconds(to_seconds(cost.cpu) * cores / cost.cores), cores,
+            from_seconds(cores / ratio)};
+  }
+  return machines;
+}
+
 std::vector<std::uint32_t> sharing_of(std::uint32_t hosts,
                                       std::span<const ClusterMachine> machines) {
   std::vector<std::uint32_t> sharing(hosts, 1);
@@ -86,8 +127,22 @@ std::vector<std::uint32_t> numbers_of(std::uint32_t hosts,
   return numbers;
 }
 
+std::string limit_of(const Scenario& scenario, const MachineSpeed& speed, const Tenants& tenants) {
+  std::string limit = fmt::format(
+      "the phones need {:.2f} cores at up to {:.0f} µs a segment each, and {} receivers on this "
+      "machine have {:.2f} to give",
+      scenario.phones() * speed.costs.phone.cores, to_seconds(speed.costs.phone.cpu) * 1e6,
+      tenants.receivers, load_on(speed.cores, scenario, speed.costs, tenants).for_phones);
+  if (tenants.cores_for_restarts > 0) {
+    limit += fmt::format(", beside {:g} for the nodes that the scenario restarts",
+                         tenants.cores_for_restarts);
+  }
+  return limit;
+}
+
 std::string limit_of(const Scenario& scenario, std::span<const ClusterMachine> machines,
-                     double fit) {
+                     const std::vector<Tenants>& tenants, double fit) {
+  if (machines[0].is_local) return limit_of(scenario, machines[0].speed, tenants[0]);
   double cores = 0;
   std::size_t hosts = 0;
   for (const ClusterMachine& machine : machines) {
@@ -111,9 +166,25 @@ Node first_node_of(const ClusterMachine& machine) {
   return {.role = RoleKind::kHost, .index = machine.hosts.front()};
 }
 
+Shortage at(const ClusterMachine& machine, const Shortage& refusal) {
+  return machine.is_local ? refusal : at_machine_of(first_node_of(machine), refusal);
+}
+
+std::vector<Duration> restarts_of_back_end(const ClusterMachine& machine,
+                                           const Scenario& scenario) {
+  return restarts_of(scenario, [&](std::string_view name) {
+    return std::ranges::count(machine.back_end, name, &Node::name) > 0;
+  });
+}
+
+double cores_for_restarts_on(const ClusterMachine& machine, const Scenario& scenario) {
+  return restarts_of_back_end(machine, scenario).empty() ? 0
+                                                         : cores_for_restarts(machine.speed.cores);
+}
+
 // For each machine, all but its phones and receivers.
-std::vector<Tenants> nodes_on(std::span<const ClusterMachine> machines, std::uint32_t hosts,
-                              const std::vector<std::uint32_t>& left_out) {
+std::vector<Tenants> nodes_on(std::span<const ClusterMachine> machines, const Scenario& scenario,
+                              std::uint32_t hosts, const std::vector<std::uint32_t>& left_out) {
   const std::uint32_t taking_part = hosts - left_out.size();
   const TreePlaces places(hosts, left_out);
   const std::vector<std::uint32_t> streams = streams_to_allow_for(taking_part);
@@ -125,21 +196,14 @@ std::vector<Tenants> nodes_on(std::span<const ClusterMachine> machines, std::uin
     for (const std::uint32_t host : machine.hosts) nodes.streams += streams[places.swapped(host)];
     // Whoever sends it, each host gets one stream, whose price covers both ends.
     nodes.streams = std::min(nodes.streams, taking_part);
+    if (machine.is_local) nodes.cores_for_restarts = cores_for_restarts_on(machine, scenario);
   }
   return all;
 }
 
-std::vector<Duration> restarts_of_back_end(const ClusterMachine& machine,
-                                           const Scenario& scenario) {
-  return restarts_of(scenario, [&](std::string_view name) {
-    return std::ranges::count(machine.back_end, name, &Node::name) > 0;
-  });
-}
-
 // Nothing holds a starting node to some of the cores, as a local run does. But it takes as many.
 double share_beside_restarts(const ClusterMachine& machine, const Scenario& scenario) {
-  if (restarts_of_back_end(machine, scenario).empty()) return 1;
-  return 1 - cores_for_restarts(machine.speed.cores) / machine.speed.cores;
+  return machine.is_local ? 1 : 1 - cores_for_restarts_on(machine, scenario) / machine.speed.cores;
 }
 
 // Other hosts can take a weak host's phones, but not the back end's work or a host's restart.
@@ -152,10 +216,11 @@ std::optional<Shortage> refuse_outright(const ClusterMachine& machine, const Sce
   std::set<std::string, std::less<>> hosts;
   for (const std::uint32_t host : machine.hosts)
     hosts.insert(Node{.role = RoleKind::kHost, .index = host}.name());
-  return refuse_host_restarts(
-      cores, scenario,
-      restarts_of(scenario, [&](std::string_view name) { return hosts.contains(name); }),
-      restarts_of_back_end(machine, scenario));
+  const std::vector<Duration> restarts =
+      restarts_of(scenario, [&](std::string_view name) { return hosts.contains(name); });
+  if (auto refusal = refuse_host_restarts(cores - nodes.cores_for_restarts, scenario, restarts))
+    return refusal;
+  return refuse_host_restarts(cores, scenario, restarts, restarts_of_back_end(machine, scenario));
 }
 
 struct Room {
@@ -176,7 +241,7 @@ Room room_on(const ClusterMachine& machine, const Scenario& scenario, const Tena
   if (tenants.phones == 0) return {};
   const auto& [cores, costs, processor] = machine.speed;
   if (const std::optional<Shortage> refusal = refuse_receivers(cores, scenario, costs, tenants))
-    return {.refusal = at_machine_of(first_node_of(machine), *refusal)};
+    return {.refusal = at(machine, *refusal)};
   const double phones = share_beside_restarts(machine, scenario) *
                         load_on(cores, scenario, costs, tenants).for_phones / costs.phone.cores;
   return {std::min(phones, 1e9) / tenants.hosts};
@@ -185,9 +250,9 @@ Room room_on(const ClusterMachine& machine, const Scenario& scenario, const Tena
 Duration extra_head_start_on(const ClusterMachine& machine, const Scenario& scenario,
                              const Tenants& tenants) {
   const auto& [cores, costs, processor] = machine.speed;
-  return extra_head_start_for(
-      scenario, load_on(cores, scenario, costs, tenants),
-      tenants.phones * costs.phone.cores / share_beside_restarts(machine, scenario));
+  return extra_head_start_for(scenario, load_on(cores, scenario, costs, tenants),
+                              cores_for(scenario, tenants.phones * costs.phone.cpu) /
+                                  share_beside_restarts(machine, scenario));
 }
 
 bool has_hosts_apart(std::span<const ClusterMachine> machines) {
@@ -196,10 +261,16 @@ bool has_hosts_apart(std::span<const ClusterMachine> machines) {
          }) > 1;
 }
 
+// Whether phones can leave a machine that is slower than it was timed.
+bool can_mend(std::span<const ClusterMachine> machines, const StandInChoice& choice) {
+  return choice.when != StandInUse::kNever && has_hosts_apart(machines);
+}
+
 HostRoom room_for_stand_ins(const ClusterMachine& machine, const Scenario& scenario,
                             const Tenants& tenants) {
   const auto& [cores, costs, processor] = machine.speed;
-  HostRoom room = room_of_a_host(cores, scenario, costs, with_guest_receivers(tenants, cores));
+  HostRoom room = room_of_a_host(cores, scenario, costs,
+                                 with_guest_receivers(tenants, cores - tenants.cores_for_restarts));
   room.phones *= share_beside_restarts(machine, scenario);
   return room;
 }
@@ -215,8 +286,11 @@ void leave_spare_room(Dealing& dealing, std::span<const ClusterMachine> machines
     of_machines.push_back(each * machine.hosts.size());
     of_hosts.insert(of_hosts.end(), machine.hosts.size(), each);
   }
+  // Hosts that all share one machine have no probe to distrust.
+  const double offered =
+      StandInRules().fill * (has_hosts_apart(machines) ? StandInRules().trust : 1);
   const Survivors left =
-      survivors_of(choice.when == StandInUse::kAlways ? of_hosts : of_machines, choice);
+      survivors_of(choice.when == StandInUse::kAlways ? of_hosts : of_machines, choice, offered);
   if (left.phones < dealing.phones_that_fit) {
     static_cast<Shortage&>(dealing) = left;
     dealing.phones_that_fit = left.phones;
@@ -224,18 +298,28 @@ void leave_spare_room(Dealing& dealing, std::span<const ClusterMachine> machines
   if (const double all = std::reduce(of_machines.begin(), of_machines.end());
       all > 0 && has_hosts_apart(machines)) {
     const double largest = std::ranges::max(of_machines);
-    const double staying = std::min(all, left.phones / StandInRules().fill);
+    const double staying = std::min(all, left.phones / offered);
     dealing.sure_share = 1 - largest / 2 / std::max(staying, largest);
   }
+}
+
+// One busy neighbour can halve the whole of a machine with so few cores. With no stand-ins, its
+// crowd must then still fit. See journal/bugs/Z2101-two-cores-halve-together.md.
+void leave_room_to_halve(Dealing& dealing, std::span<const ClusterMachine> machines) {
+  const auto can_halve = [](const ClusterMachine& one) {
+    return !one.hosts.empty() && one.speed.cores <= 2;
+  };
+  if (std::ranges::any_of(machines, can_halve))
+    dealing.sure_share = std::min(dealing.sure_share, 0.5);
 }
 
 }  // namespace
 
 Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t receivers_per_host,
                     std::span<const ClusterMachine> timed, const StandInChoice& choice) {
-  const bool can_mend_timings = choice.when != StandInUse::kNever && has_hosts_apart(timed);
+  const bool can_mend_timings = can_mend(timed, choice);
   const std::vector<ClusterMachine> machines =
-      can_mend_timings ? std::vector(timed.begin(), timed.end()) : without_luck(timed);
+      can_mend_timings ? without_lasting_luck(timed) : without_luck(timed);
   Cards cards(hosts);
   for (const ClusterMachine& machine : machines) {
     for (const std::uint32_t host : machine.hosts) cards[host] = 1;
@@ -249,7 +333,7 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
     dealing.sharing = std::move(sharing);
 
   const std::uint32_t phones = scenario.phones();
-  const std::vector<Tenants> nodes = nodes_on(machines, hosts, dealing.left_out);
+  const std::vector<Tenants> nodes = nodes_on(machines, scenario, hosts, dealing.left_out);
   std::optional<Shortage> refusal;
   const auto tenants_with = [&](std::size_t machine, std::uint32_t seats) {
     return with_crowd(nodes[machine], scenario, seats, receivers_per_host);
@@ -257,7 +341,8 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
   const auto room_with = [&](std::size_t machine, std::uint32_t seats) {
     const Room room = room_on(machines[machine], scenario, tenants_with(machine, seats));
     if (room.refusal) refusal = room.refusal;
-    return room.for_each_host * (can_mend_timings ? kFullestShare / kUsableShare : 1);
+    return room.for_each_host *
+           (can_mend_timings ? kFullestShare / usable_share(machines[machine].speed.cores) : 1);
   };
   std::vector<double> room(hosts);
   double least_room = HUGE_VAL;
@@ -287,17 +372,19 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
     for (const std::uint32_t host : machine.hosts) seats = std::max(seats, assignment.seats(host));
     if (const double each = room_with(index, seats); seats > each)
       fit = std::min(fit, each * phones / seats);
+    const Tenants& tenants = dealing.tenants.emplace_back(tenants_with(index, seats));
     dealing.extra_head_start =
-        std::max(dealing.extra_head_start,
-                 extra_head_start_on(machine, scenario, tenants_with(index, seats)));
+        std::max(dealing.extra_head_start, extra_head_start_on(machine, scenario, tenants));
+    if (!machine.hosts.empty())
+      dealing.sure_share = std::min(dealing.sure_share, sure_share(machine.speed.cores));
 
     if (const auto own = refuse_outright(machine, scenario, nodes[index]); own && !outright)
-      outright = at_machine_of(first_node_of(machine), *own);
+      outright = at(machine, *own);
 
     // Where no phone of its own could keep time, no guest could.
     for (const std::uint32_t host : machine.hosts) {
       if (dealing.rooms.empty() || (seats == 0 && room[host] == 0)) continue;
-      dealing.rooms[host] = room_for_stand_ins(machine, scenario, tenants_with(index, seats));
+      dealing.rooms[host] = room_for_stand_ins(machine, scenario, tenants);
     }
   }
   if (outright) {
@@ -306,10 +393,13 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
   }
   dealing.phones_that_fit = fit;
   static_cast<Shortage&>(dealing) =
-      fit == 0 && refusal ? *refusal
-                          : Shortage{limit_of(scenario, machines, fit), "more or faster hosts"};
+      fit == 0 && refusal
+          ? *refusal
+          : Shortage{limit_of(scenario, machines, dealing.tenants, fit),
+                     machines[0].is_local ? Shortage().remedy : "more or faster hosts"};
   const double fit_without_a_loss = dealing.phones_that_fit;
   leave_spare_room(dealing, machines, choice);
+  if (dealing.rooms.empty()) leave_room_to_halve(dealing, machines);
 
   // A backlog must drain also on the machines that are left.
   const double after_the_loss = fit_without_a_loss / std::max(dealing.phones_that_fit, 1U);
@@ -326,21 +416,25 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
 std::uint32_t best_receivers_per_host(const Scenario& scenario, std::uint32_t hosts,
                                       std::uint32_t most, std::span<const ClusterMachine> timed,
                                       const StandInChoice& choice) {
-  constexpr double kClearGain = 1.1;  // More than two timings differ.
   const auto fit = [&](std::uint32_t receivers) {
     return deal_phones(scenario, hosts, receivers, timed, choice).phones_that_fit;
   };
-  double to_beat = fit(most);
-  if (to_beat >= scenario.phones()) return most;
-  to_beat *= kClearGain;
-  std::uint32_t best = most;
-  for (std::uint32_t receivers = 1; receivers < most; ++receivers) {
-    if (const double phones = fit(receivers); phones > to_beat) {
-      to_beat = phones;
-      best = receivers;
-    }
+  if (fit(most) >= scenario.phones()) return most;
+  std::uint32_t usual = 1;
+  for (const ClusterMachine& machine : timed) {
+    if (machine.hosts.empty()) continue;
+    const double cores = machine.speed.cores;
+    const double share = can_mend(timed, choice) ? kFullestShare : fitted_share(cores);
+    usual = std::max<std::uint32_t>(
+        usual, std::ceil(receivers_to_fill(cores, share) / machine.hosts.size()));
   }
-  return best;
+  std::vector<std::uint32_t> fits;
+  while (fits.size() < std::min(usual, most)) fits.push_back(fit(fits.size() + 1));
+  constexpr double kClearlyLess = 0.8;
+  const double enough = kClearlyLess * std::ranges::max(fits);
+  if (enough == 0) return most;  // The refusal is then of what was asked for.
+  while (fits.back() < enough) fits.pop_back();
+  return fits.size();
 }
 
 void leave_out(std::span<const std::uint32_t> hosts, std::vector<ClusterMachine>& machines) {

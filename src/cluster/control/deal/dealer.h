@@ -22,10 +22,11 @@ struct Dealing : Shortage {
   std::vector<HostRoom> rooms;  // Empty without stand-ins.
 
   std::uint32_t phones_that_fit = 0;
-  // Of those, what still fits if a machine has only half the speed at which it was timed. With
-  // stand-ins, the others make up for that.
-  double sure_share = kSureShare;
-  Duration extra_head_start{};  // The most that a machine needs.
+  // Of those, what still fits if some cores are slower than they were timed. With stand-ins, those
+  // are a whole machine's, and the others make up for it.
+  double sure_share = 1;
+  Duration extra_head_start{};   // The most that a machine needs.
+  std::vector<Tenants> tenants;  // Of each machine, without guests.
 };
 
 // Of the cluster's `hosts`, those on none of the machines are left out. The others get equal shares
@@ -35,7 +36,8 @@ struct Dealing : Shortage {
 Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t receivers_per_host,
                     std::span<const ClusterMachine> timed, const StandInChoice& choice = {});
 
-// `most` to a host, unless the crowd does not fit those, and fewer would carry clearly more of it.
+// `most` to a host if the crowd fits those. Otherwise about one to a core, or fewer if those would
+// hold each other up. No close call between two timings decides that.
 std::uint32_t best_receivers_per_host(const Scenario& scenario, std::uint32_t hosts,
                                       std::uint32_t most, std::span<const ClusterMachine> timed,
                                       const StandInChoice& choice = {});

@@ -27,6 +27,8 @@ struct ClusterMachine {
   std::vector<std::uint32_t> hosts;
   std::vector<Node> back_end;
   bool is_guessed = false;  // Its one host could not tell, and may really share another's cores.
+  // It is the whole of a local run, which can keep its hosts off the cores for restarts.
+  bool is_local = false;
 };
 
 // Nodes with one cores_id() under several names are either containers on one machine, or clones.

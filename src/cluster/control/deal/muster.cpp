@@ -29,6 +29,7 @@ class Muster {
       : draft_(draft),
         settings_(compress(serialize(draft))),
         timing_{serialize(dearest.for_the_crowd), serialize(dearest.for_a_phone)},
+        stretch_share_(dearest.stretch_share),
         tower_here_(tower_here),
         options_(options),
         network_(loop_, cluster.keys_of(kOperator)),
@@ -174,6 +175,7 @@ class Muster {
       if (!has_passed(host)) continue;
       nodes.push_back(
           {host.node, host.resources, host.resources ? speeds_.at(key_of(host)) : MachineSpeed()});
+      nodes.back().speed.costs.phone.cores *= stretch_share_;
     }
     for (const NodeState& state : monitor_.nodes()) {
       if (state.node.role == RoleKind::kHost || !state.resources) continue;
@@ -190,6 +192,7 @@ class Muster {
   RunSettings draft_;
   const std::string settings_;
   const TimingOrder timing_;
+  const double stretch_share_;
   const Costs tower_here_;
   const RehearsalOptions& options_;
   Loop loop_;

@@ -276,7 +276,7 @@ Copy Collection::finish(Instant due, Duration limit, const StopRequest& stop,
 
 Copy Collection::await_reports(Instant due, const StopRequest& stop, const Progress& progress,
                                const AllWell& all_well) {
-  constexpr std::string_view kTask = "Hosts that have reported";
+  constexpr std::string_view kTask = "Waiting for up to --wait. Hosts that have reported";
   const std::uint32_t hosts = run_.settings().hosts;
   Instant last_hope = due;
   Instant last_news = BootClock::now();

@@ -12,6 +12,7 @@
 #include "cluster/receiver/result_table.h"
 #include "cluster/receiver/seating.h"
 #include "cluster/receiver/timetable.h"
+#include "cluster/standins/rules.h"
 #include "core/coding/air.h"
 
 namespace layercast::inline control {
@@ -54,8 +55,14 @@ double share_of_back_end(const Tenants& tenants) {
   return 1.0 * tenants.back_end() / (kStores + kTowers + kCollectors);
 }
 
-double cores_for(const Scenario& scenario, Duration each_segment) {
-  return to_seconds(each_segment) / to_seconds(scenario.times().frame_length());
+// The share of a machine's cores that neighbours may slow down together. It was measured only at
+// the two ends.
+double share_at_risk(double cores) {
+  constexpr double kSmallMachine = 8;
+  constexpr double kLargeMachine = 32;
+  constexpr double kOfALargeOne = 0.2;
+  const double size = (cores - kSmallMachine) / (kLargeMachine - kSmallMachine);
+  return std::lerp(1.0, kOfALargeOne, std::clamp(size, 0.0, 1.0));
 }
 
 // What so many hosts, with so many streams of the feed, need beside their phones.
@@ -108,6 +115,26 @@ std::optional<Shortage> refuse_margin(double cores, const Scenario& scenario, co
 
 }  // namespace
 
+double usable_share(double cores) {
+  return std::lerp(StandInRules().fill, kUsableShare, share_at_risk(cores));
+}
+
+double sure_share(double cores) {
+  // The whole machine also has slow spells, and a trial may fall between them. With this, a large
+  // one's phones may cost a third more than they were timed to.
+  constexpr double kInASlowSpell = 0.865;
+  return std::lerp(kInASlowSpell, kSureShare, share_at_risk(cores));
+}
+
+double receivers_to_fill(double cores, double share) {
+  constexpr double kMostOfAReceiver = 0.56;  // Of a core.
+  return std::max(std::ceil(cores), std::floor(std::ceil(cores) * share / kMostOfAReceiver));
+}
+
+double cores_for(const Scenario& scenario, Duration each_segment) {
+  return to_seconds(each_segment) / to_seconds(scenario.times().frame_length());
+}
+
 double cores_for_a_stream(const Scenario& scenario) {
   return kHostSecondsPerByte * scenario.budget * slot_stride(scenario.packet_bytes) /
          to_seconds(scenario.times().frame_length());
@@ -135,7 +162,8 @@ Load load_on(double cores, const Scenario& scenario, const Costs& costs, const T
   // The store, which is half of the fixed cost, has the cores for restarts.
   load.nodes = load.back_end - std::min(kFixedCores / 2, tenants.cores_for_restarts) +
                cores_for_hosts(scenario, tenants.hosts, tenants.streams);
-  load.usable = kUsableShare * std::max(0.0, cores - tenants.cores_for_restarts - load.nodes);
+  load.open = std::max(0.0, cores - tenants.cores_for_restarts - load.nodes);
+  load.usable = usable_share(cores) * load.open;
   load.waking = cores_to_wake(scenario, tenants.receivers, costs.receiver.block);
   load.for_phones = std::clamp(load.usable - load.waking, 0.0, tenants.receivers * kUsableShare);
   return load;

@@ -10,11 +10,17 @@
 
 namespace layercast::inline control {
 
-// The share of a core's time that phones may fill. The rest is slack.
+// The share of a core's time, or of a margin, that may be filled. The rest is slack.
 inline constexpr double kUsableShare = 0.8;
 
 // Of a crowd that fits, what still does when a neighbour on the same physical core slows it down.
 inline constexpr double kSureShare = 0.6;
+
+// The same two for a machine. Only a few of its cores are slow at once, and the kernel moves
+// receivers off those. So a large one runs fuller. See journal/decisions/full-machines.md.
+double usable_share(double cores);
+double sure_share(double cores);
+inline double fitted_share(double cores) { return usable_share(cores) * sure_share(cores); }
 
 struct Shortage {
   std::string limit;  // What runs out first.
@@ -49,15 +55,20 @@ Tenants with_guest_receivers(Tenants tenants, double cores);
 struct Load {
   double back_end = 0;
   double nodes = 0;   // All that the back end and the hosts take from the phones.
-  double usable = 0;  // What that leaves to the receivers, with slack.
+  double open = 0;    // What that leaves to the receivers.
+  double usable = 0;  // The same, with slack.
   double waking = 0;  // What the receivers need of it beside their phones.
   double for_phones = 0;
 };
 
 Load load_on(double cores, const Scenario& scenario, const Costs& costs, const Tenants& tenants);
 
-// For a machine whose phones need so many cores: see Scenario::extra_head_start. A light crowd
-// makes up for a stall within its frame, and gets none.
+// For phones that may fill this share of so many cores: one to a core, or as many as keep pace even
+// on slow cores.
+double receivers_to_fill(double cores, double share);
+
+// For a machine whose phones need so many cores in their dearest segment: see
+// Scenario::extra_head_start. A light crowd makes up for a stall within its frame, and gets none.
 Duration extra_head_start_for(const Scenario& scenario, const Load& load, double phones_cores);
 
 // Why the nodes could not keep time even with no phones.
@@ -67,6 +78,7 @@ std::optional<Shortage> refuse_nodes(double cores, const Scenario& scenario, con
 std::optional<Shortage> refuse_receivers(double cores, const Scenario& scenario, const Costs& costs,
                                          const Tenants& tenants);
 
+double cores_for(const Scenario& scenario, Duration each_segment);
 double cores_for_a_stream(const Scenario& scenario);
 // What so many receivers need beside their phones.
 double cores_to_wake(const Scenario& scenario, double receivers, Duration block);

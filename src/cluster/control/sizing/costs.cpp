@@ -1,13 +1,11 @@
 #include "cluster/control/sizing/costs.h"
 
 #include <algorithm>
-#include <cmath>
-#include <limits>
 #include <numeric>
 #include <set>
-#include <tuple>
 
 #include "cluster/control/sizing/dearest_segments.h"
+#include "cluster/control/sizing/dearest_stretch.h"
 #include "cluster/feed/timing.h"
 #include "cluster/store/store_client.h"
 #include "core/coding/encoder.h"
@@ -22,13 +20,12 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint32_t kFewestSampledPhones = 64;
-// On each core, and enough for all to be at work together.
 constexpr std::uint32_t kMostSampledPhones = 4000;
 constexpr std::uint32_t kSampledPlans = 4;
 constexpr Duration kLongestSampling = 200ms;
 
-// Of the machine. From there on, phones are timed on all its cores at once.
-constexpr double kBusyShare = 0.4;
+// Of a heavy crowd's extra head start. The rest is for stalls.
+constexpr Duration kBacklogForPeaks = 500ms;
 
 EncodedSegment encode(const Planner& planner, std::uint32_t segment) {
   const std::vector<Bytes> layers = read_layers(planner.scenario(), segment);
@@ -36,35 +33,21 @@ EncodedSegment encode(const Planner& planner, std::uint32_t segment) {
 }
 
 // A pilot warms the caches, and tells how many phones there is time for.
-PhoneCost time_phones(const Planner& planner, std::uint32_t segment, TrialSize size) {
+Duration time_phones(const Planner& planner, std::uint32_t segment) {
   const Scenario& scenario = planner.scenario();
   const EncodedSegment encoded = encode(planner, segment);
   const Duration pilot = time_segment(scenario, encoded, {kFewestSampledPhones}).cpu;
-  size.phones = std::clamp<std::int64_t>(kLongestSampling / std::max(pilot, Duration(1)),
-                                         kFewestSampledPhones, kMostSampledPhones);
-  return time_segment(scenario, encoded, size);
+  const std::uint32_t phones = std::clamp<std::int64_t>(
+      kLongestSampling / std::max(pilot, Duration(1)), kFewestSampledPhones, kMostSampledPhones);
+  return time_segment(scenario, encoded, {phones}).cpu;
 }
 
-struct Dearest {
-  std::uint32_t segment = 0;
-  PhoneCost phone;
-  std::uint32_t for_a_phone = 0;
-};
-
-// Cores share caches, and two may be threads of one, so a phone costs more on a busy machine.
-Dearest measure_phone_cost(const Machine& machine, const Planner& planner) {
-  const std::uint32_t phones = planner.scenario().phones();
-  TrialSize size;
-  PhoneCost alone;
-  std::uint32_t dearest = 0;
-  const DearestSegments found = find_dearest_segments(planner);
-  for (const std::uint32_t segment : found.for_the_crowd) {
-    const PhoneCost cost = time_phones(planner, segment, size);
-    if (cost.cores > alone.cores) std::tie(alone, dearest) = std::pair(cost, segment);
-  }
-  size.threads = std::ceil(machine.cores);
-  const bool is_busy = phones * alone.cores > kBusyShare * machine.cores;
-  return {dearest, is_busy ? time_phones(planner, dearest, size) : alone, found.for_a_phone};
+std::uint32_t dearest_of(const Planner& planner, const std::vector<std::uint32_t>& segments) {
+  if (segments.size() == 1) return segments[0];
+  std::pair<Duration, std::uint32_t> dearest;
+  for (const std::uint32_t segment : segments)
+    dearest = std::max(dearest, {time_phones(planner, segment), segment});
+  return dearest.second;
 }
 
 std::uint32_t sampled_segment(const Scenario& scenario, std::uint64_t sample) {
@@ -148,24 +131,6 @@ std::size_t largest_stored_plan(const Planner& planner) {
   return bytes;
 }
 
-Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_t receivers) {
-  const Costs tower = measure_tower(planner);
-  const Dearest dearest = measure_phone_cost(machine, planner);
-  const Scenario& scenario = planner.scenario();
-  const EncodedSegment encoded = encode(planner, dearest.segment);
-  const EncodedSegment for_a_phone = encode(planner, dearest.for_a_phone);
-  return {.phone = dearest.phone,
-          .planning = tower.planning,
-          .stored_plan = largest_stored_plan(planner),
-          .encoding = tower.encoding,
-          .receiver = time_receivers(scenario, encoded, receivers, dearest.phone.cpu),
-          .dearest_phone = time_dearest_phone(scenario, for_a_phone, Scratch::kAmple),
-          .dearest_lone_phone = leaves_a_phone_alone(scenario.phones(), receivers)
-                                    ? time_dearest_phone(scenario, for_a_phone, Scratch::kLean)
-                                    : Duration(),
-          .settings = time_settings(scenario)};
-}
-
 Duration time_settings(const Scenario& scenario) {
   const auto once = [&] {
     const Duration before = process_cpu_time();
@@ -181,9 +146,11 @@ DearestPlans dearest_plans(const Planner& planner) {
   const auto plan = [&](std::uint32_t segment) {
     return planner.plan(1, segment, read_layers(planner.scenario(), segment));
   };
-  const Machine never_busy{std::numeric_limits<std::uint32_t>::max()};
-  const Dearest dearest = measure_phone_cost(never_busy, planner);
-  return {plan(dearest.segment), plan(dearest.for_a_phone)};
+  const DearestSegments found = find_dearest_segments(planner);
+  const std::uint32_t dearest = dearest_of(planner, found.for_the_crowd);
+  const double backlog = 1.0 * kBacklogForPeaks / planner.scenario().times().frame_length();
+  return {plan(dearest), plan(found.for_a_phone),
+          pace_against(planner, dearest, found.costs, backlog)};
 }
 
 Costs measure_tower(const Planner& planner) {

@@ -22,15 +22,9 @@ struct Costs {
   Duration encoding{};          // The mean of one tower, in the run or its fullest_stretch().
   ReceiverCost receiver;
   Duration dearest_phone{};
-  // With a receiver to itself, if the crowd is small enough for that.
-  Duration dearest_lone_phone{};
-  Duration settings{};  // See time_settings().
+  Duration dearest_lone_phone{};  // With a receiver to itself.
+  Duration settings{};            // See time_settings().
 };
-
-// From really playing a sample of the crowd here, on all cores if it would keep them busy, and
-// planning and encoding a few segments. The crowd will have at most so many `receivers`, of which
-// some are really started.
-Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_t receivers);
 
 // The CPU time to write a run's settings and read them again, with all their tables and traces.
 Duration time_settings(const Scenario& scenario);
@@ -38,6 +32,8 @@ Duration time_settings(const Scenario& scenario);
 struct DearestPlans {
   Plan for_the_crowd;
   Plan for_a_phone;
+  // Of the first's cost, what keeps pace with the whole run, given a heavy crowd's backlog.
+  double stretch_share = 1;
 };
 
 // Those of the segments in which phones cost most here.

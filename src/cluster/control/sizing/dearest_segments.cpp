@@ -126,14 +126,14 @@ struct Played {
 };
 
 // A move takes neighbours by number, so even steps through a group meet its share of them.
-Played play_sample(const Planner& planner, std::uint32_t segment, const Meter& meter) {
+Played play_sample(const Planner& planner, std::uint32_t segment, const Meter& meter,
+                   std::uint64_t sampled) {
   const Scenario& scenario = planner.scenario();
   const std::vector<Bytes> layers = read_layers(scenario, segment);
   const EncodedSegment encoded(planner.plan(1, segment, layers), layers);
   Phones phones(scenario);
   phones.tune(encoded.air());
   Played played{segment};
-  const std::uint64_t sampled = scenario.phones() <= kSmallCrowd ? kSmallCrowd : kSampledPhones;
   for (const Group& group : scenario.groups) {
     std::vector<std::uint32_t> sample(std::min<std::uint64_t>(
         group.phones, divide_up(sampled * group.phones, scenario.phones())));
@@ -150,6 +150,13 @@ Played play_sample(const Planner& planner, std::uint32_t segment, const Meter& m
 struct Candidate : Traits {
   double gap = HUGE_VAL;  // To the nearest segment that was played.
   double nearest_cost = 0;
+
+  void note(const Traits& played, double cost) {
+    if (const double apart = distance(played, *this); apart < gap) {
+      gap = apart;
+      nearest_cost = cost;
+    }
+  }
 };
 
 }  // namespace
@@ -164,6 +171,10 @@ double cpu_seconds_to_play(Phones& tuned, std::span<const std::uint32_t> phones)
   return std::min(once(), once());
 }
 
+double cost_of_a_phone(const Planner& planner, std::uint32_t segment, const Meter& meter) {
+  return play_sample(planner, segment, meter, kSmallCrowd).mean_phone;
+}
+
 DearestSegments find_dearest_segments(const Planner& planner, const Meter& meter,
                                       Duration patience) {
   std::vector<Candidate> open;
@@ -173,6 +184,10 @@ DearestSegments find_dearest_segments(const Planner& planner, const Meter& meter
     return std::reduce(one.shares.begin(), one.shares.end());
   });
 
+  std::vector<Candidate> all = open;
+
+  const std::uint64_t sampled =
+      planner.scenario().phones() <= kSmallCrowd ? kSmallCrowd : kSampledPhones;
   const Duration start = process_cpu_time();
   std::vector<Played> played;
   double dearest = 0;
@@ -186,14 +201,11 @@ DearestSegments find_dearest_segments(const Planner& planner, const Meter& meter
     const Candidate next = *std::ranges::max_element(open, {}, promise);
     const Duration spent = process_cpu_time() - start;
     if (next.gap < HUGE_VAL && ++trials > (spent < patience ? kMostTrials : kFewestTrials)) break;
-    const double cost = played.emplace_back(play_sample(planner, next.segment, meter)).mean_phone;
+    const double cost =
+        played.emplace_back(play_sample(planner, next.segment, meter, sampled)).mean_phone;
     dearest = std::max(dearest, cost);
-    for (Candidate& other : open) {
-      if (const double gap = distance(next, other); gap < other.gap) {
-        other.gap = gap;
-        other.nearest_cost = cost;
-      }
-    }
+    for (Candidate& other : open) other.note(next, cost);
+    for (Candidate& other : all) other.note(next, cost);
     const bool plays_like_ones =
         planner.scenario().phones() <= kSmallCrowd && spent < patience / kPartForLikeSegments;
     std::erase_if(open, [&](const Candidate& other) {
@@ -203,6 +215,11 @@ DearestSegments find_dearest_segments(const Planner& planner, const Meter& meter
 
   DearestSegments found{.for_a_phone =
                             std::ranges::max(played, {}, &Played::of_dearest_group).segment};
+  std::ranges::sort(all, {}, &Candidate::segment);
+  for (const Candidate& one : all) {
+    found.costs.resize(one.segment + 1, one.nearest_cost);
+  }
+  found.costs.resize(planner.scenario().segments, all.back().nearest_cost);
   std::ranges::sort(played, std::greater(), &Played::mean_phone);
   played.resize(std::min(played.size(), kFinalists));
   for (const Played& one : played) found.for_the_crowd.push_back(one.segment);

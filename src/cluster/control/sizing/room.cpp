@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <future>
 #include <vector>
@@ -55,11 +56,10 @@ PhoneCost time_on_all_cores(const Scenario& scenario, const EncodedSegment& segm
   size.phones = std::clamp<std::int64_t>(kTrialLength / std::max(pilot.cpu, Duration(1)),
                                          kPilotPhones, kMostPhones);
   size.threads = std::ceil(cores);
-  PhoneCost dearest;
-  for (int trial = 0; trial < kTrials; ++trial)
-    dearest =
-        std::ranges::max(dearest, time_segment(scenario, segment, size), {}, &PhoneCost::cores);
-  return dearest;
+  std::array<PhoneCost, kTrials> trials;
+  for (PhoneCost& trial : trials) trial = time_segment(scenario, segment, size);
+  std::ranges::sort(trials, {}, &PhoneCost::cores);
+  return trials[kTrials / 2];
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// How fast a machine of a cluster is.
+// How fast a machine is.
 #pragma once
 
 #include <cstdint>
@@ -24,8 +24,8 @@ struct EvenShare {
 };
 
 // Plays some phones on these plans here, with made-up video, and starts some receivers. If the
-// share is more than a trifle, it takes all cores for a second. Beside a run on air it goes by
-// the `known_cores` instead.
+// share is more than a trifle, it takes all cores for a second. It counts the cores that it
+// gets, unless they are known.
 MachineSpeed measure_speed(const Scenario& scenario, DearestPlans plans, const EvenShare& share,
                            std::optional<double> known_cores);
 

@@ -6,15 +6,13 @@
 #include <cmath>
 #include <numeric>
 
-#include "cluster/standins/rules.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline control {
 
 HostRoom room_of_a_host(double cores, const Scenario& scenario, const Costs& costs,
                         const Tenants& tenants) {
-  const Load load = load_on(cores, scenario, costs, tenants);
-  const double open = load.usable / kUsableShare;
+  const double open = load_on(cores, scenario, costs, tenants).open;
   const double waking =
       cores_to_wake(scenario, tenants.receivers + tenants.guest_receivers, costs.receiver.block);
   const double phones = std::max(0.0, open - waking) / std::max(costs.phone.cores, 1e-12);
@@ -23,7 +21,7 @@ HostRoom room_of_a_host(double cores, const Scenario& scenario, const Costs& cos
           .yardstick = costs.phone.yardstick};
 }
 
-Survivors survivors_of(std::vector<double> rooms, const StandInChoice& choice) {
+Survivors survivors_of(std::vector<double> rooms, const StandInChoice& choice, double offered) {
   constexpr double kUsualLoss = 0.1;
   std::erase(rooms, 0);
   const char* unit = choice.when == StandInUse::kAlways ? "host" : "machine";
@@ -40,7 +38,7 @@ Survivors survivors_of(std::vector<double> rooms, const StandInChoice& choice) {
   // Each host rounds its offer down.
   const double phones =
       std::transform_reduce(rooms.begin(), rooms.end() - lost, 0.0, std::plus(),
-                            [](double room) { return std::floor(StandInRules().fill * room); });
+                            [=](double room) { return std::floor(offered * room); });
   return {
       {fmt::format("with {} of its {} lost, the rest would have room for {:.0f} (see --survive)",
                    lost, counted(rooms.size(), unit), phones),

@@ -30,7 +30,7 @@ struct Survivors : Shortage {
 
 // What is left of the `rooms` of machines, or of hosts, when the largest are lost. That is the
 // chosen share of them, or a tenth, and at least one unless the share is 0. With no choice made, a
-// lone one is taken to last.
-Survivors survivors_of(std::vector<double> rooms, const StandInChoice& choice);
+// lone one is taken to last. Each of the rest offers that share of its room.
+Survivors survivors_of(std::vector<double> rooms, const StandInChoice& choice, double offered);
 
 }  // namespace layercast::inline control

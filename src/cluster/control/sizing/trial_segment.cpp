@@ -24,19 +24,20 @@ struct TrialReceiver {
         table(results, settings),
         player(settings, share, ring, table, {.usage = no_usage}) {}
 
+  // The first quarter only warms it up, and lets the other threads begin. What a block costs
+  // beside its phones is a ReceiverCost.
   void play(std::uint32_t segment) {
     constexpr std::uint32_t kCohortsToAYardstick = 8;
-    std::uint32_t cohorts = 0;
-    for (Pass pass = player.begin(segment); !pass.is_over();) {
-      player.play_cohort(pass);
-      if (++cohorts % kCohortsToAYardstick == 0 || pass.is_over()) time_the_yardstick();
+    Pass pass = player.begin(segment);
+    while (pass.places() - pass.left() < pass.places() / 4) player.play_cohort(pass);
+    timed_phones = pass.left();
+    while (!pass.is_over()) {
+      const Duration before = thread_cpu_time();
+      for (std::uint32_t i = 0; i < kCohortsToAYardstick && !pass.is_over(); ++i)
+        player.play_cohort(pass);
+      cpu += thread_cpu_time() - before;
+      yardsticks.push_back(yardstick.time());
     }
-  }
-
-  void time_the_yardstick() {
-    const Duration before = thread_cpu_time();
-    yardsticks.push_back(yardstick.time());
-    on_yardsticks += thread_cpu_time() - before;
   }
 
   PhoneShare share;
@@ -46,7 +47,8 @@ struct TrialReceiver {
   Player player;
   Yardstick yardstick;
   std::vector<Duration> yardsticks;
-  Duration on_yardsticks{};
+  std::uint32_t timed_phones = 0;
+  Duration cpu{};  // Of those.
 };
 
 Duration time_phone(Phones& phones, std::uint32_t phone) {
@@ -111,13 +113,10 @@ PhoneCost time_segment(const Scenario& scenario, const EncodedSegment& segment,
   // The run is yet to begin, so no phone is late.
   ring.announce({.origin = BootClock::now() + std::chrono::hours(1)});
   std::deque<TrialReceiver> receivers;
-  std::uint32_t phones = 0;
-  for (std::uint32_t host = 0; host < size.threads; ++host) {
-    phones += receivers.emplace_back(settings, host, memory).share.phones();
-  }
+  for (std::uint32_t host = 0; host < size.threads; ++host)
+    receivers.emplace_back(settings, host, memory);
 
   publish(segment, ring);
-  const Duration before = process_cpu_time();
   std::vector<std::future<void>> others;
   for (std::size_t i = 1; i < receivers.size(); ++i) {
     others.push_back(
@@ -125,10 +124,12 @@ PhoneCost time_segment(const Scenario& scenario, const EncodedSegment& segment,
   }
   receivers[0].play(air.segment);
   for (std::future<void>& other : others) other.get();
-  Duration cpu = process_cpu_time() - before;
+  Duration cpu{};
+  std::uint32_t phones = 0;
   std::vector<Duration> yardsticks;
   for (const TrialReceiver& receiver : receivers) {
-    cpu -= receiver.on_yardsticks;
+    cpu += receiver.cpu;
+    phones += receiver.timed_phones;
     yardsticks.insert(yardsticks.end(), receiver.yardsticks.begin(), receiver.yardsticks.end());
   }
   cpu /= phones;

@@ -13,7 +13,8 @@ namespace layercast::inline control {
 // What the mean phone takes in one segment.
 struct PhoneCost {
   Duration cpu{};
-  double cores = 0;      // The same, as a share of a frame.
+  // The same, as a share of a frame. Sizing lowers it by DearestPlans::stretch_share.
+  double cores = 0;
   Duration yardstick{};  // What a Yardstick took between them, on average.
 };
 

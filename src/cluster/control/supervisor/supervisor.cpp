@@ -16,6 +16,7 @@
 #include "cluster/control/supervisor/lone_network.h"
 #include "cluster/control/supervisor/supervised_node.h"
 #include "cluster/feed/protocol/message.h"
+#include "cluster/feed/timing.h"
 #include "os/companion.h"
 #include "os/fatal_signals.h"
 #include "os/programs.h"
@@ -59,9 +60,11 @@ struct LoneWard : LoneNetwork {
 };
 
 void accompany_host(const NodeRequest& request, const AwaitParting& await_parting) {
+  const std::future<void> parted = std::async(std::launch::async, await_parting);
+  parted.wait_for(kTimeToResume);  // Its handshakes would take the CPU from the host.
   LoneWard lone(request);
   const std::future<void> parting = std::async(std::launch::async, [&] {
-    await_parting();
+    parted.wait();
     lone.loop.post([&] { lone.loop.stop(); });
   });
   lone.loop.run();

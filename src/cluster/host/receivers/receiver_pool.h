@@ -59,7 +59,9 @@ class ReceiverPool {
 
   // Its own phones', as they stand. Returns the longest decode time.
   Duration enter_outcomes(Batch& batch, const Turn& turn) const;
-  // The same, with guests and all else that comes from the receivers. It ends the segment.
+  // The same for its guests, in a run with stand-ins.
+  Duration enter_guests(Batch& batch, const Turn& turn) const;
+  // Both, with all else that comes from the receivers. It ends the segment.
   Duration add_to(Batch& batch, const Turn& turn, Instant now);
   // Late guests are left out instead.
   void doubt_misses_if_paused(Batch& batch, Instant from, Instant to, bool host_paused) const;
@@ -74,7 +76,6 @@ class ReceiverPool {
   }
   std::uint32_t position_of(std::uint32_t receiver) const;
   void list_unplayed(Batch& batch, std::uint32_t segment) const;
-  Duration enter_guests(Batch& batch, const Turn& turn) const;
   void hear_starter(Instant now);
   void note_refusal(std::uint32_t receiver, const std::string& reason, Instant now);
   void measure_start();

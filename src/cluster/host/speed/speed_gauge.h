@@ -21,6 +21,7 @@ struct MachineLook {
   std::optional<Duration> open;
   Duration yardstick{};  // From Yardstick::time().
   Duration idle{};       // The part of `open` that was.
+  Duration stolen{};     // By a hypervisor, so far.
 };
 
 class SpeedGauge {
@@ -34,12 +35,17 @@ class SpeedGauge {
   void note(const MachineLook& look);
   // In a frame's time. Before any look it is the dealer's figure.
   std::uint32_t phones() const;
+  // What its StandIn goes by. That is less only where it leaves time for guests.
+  std::uint32_t trusted_phones() const;
 
   // Others use the cores, and only a contest shows how many of those a receiver would win.
   bool needs_a_contest(Instant now) const;
+  // Before any look that is later than the one which called for it.
   void note_contest(double cores_won, Instant now);
 
  private:
+  void note_yardstick(Duration time);
+
   HostRoom room_;
   std::uint32_t seats_;
   std::uint32_t hosts_here_;
@@ -47,9 +53,12 @@ class SpeedGauge {
 
   std::optional<MachineLook> last_;
   double open_cores_;
+  double stolen_cores_ = 0;
   bool has_rivals_ = false;
   double cores_won_ = 0;
+  double open_at_contest_ = 0;
   std::optional<Instant> contested_at_;
+  Duration yardstick_;                    // A running mean.
   std::array<Duration, 4> yardsticks_{};  // The latest first.
 };
 

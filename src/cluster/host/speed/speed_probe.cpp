@@ -28,6 +28,7 @@ void SpeedProbe::look() {
     // Other hosts' receivers are not this one's children, but all have a lowered priority.
     const std::optional<Duration> own = gauge_.shares_cores() ? std::nullopt : receivers_cpu_time();
     look.idle = times->idle;
+    look.stolen = times->stolen;
     look.open = times->idle + (own ? *own + process_cpu_time() : times->niced);
   }
   if (contest_.valid() && contest_.wait_for(Duration::zero()) == std::future_status::ready) {

@@ -16,9 +16,9 @@ class SpeedProbe {
   SpeedProbe(const RunSettings& settings, std::uint32_t host);
 
   // With its own, in a frame's time.
-  std::uint32_t phones() const { return gauge_.phones(); }
+  std::uint32_t phones() const { return gauge_.trusted_phones(); }
 
-  // Call it once every StandInRules::beat. It takes about 0.3 ms, waits for nothing, and returns
+  // Call it once every StandInRules::beat. It takes about 1 ms, waits for nothing, and returns
   // phones(). The host's receivers must be children of the main thread.
   std::uint32_t measure();
 

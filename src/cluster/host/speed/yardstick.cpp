@@ -1,56 +1,69 @@
 #include "cluster/host/speed/yardstick.h"
 
-#include <algorithm>
 #include <array>
-#include <span>
+#include <numeric>
+#include <vector>
 
-#include "core/base/random.h"
+#include "core/coding/encoder.h"
 #include "os/thread_usage.h"
 
 namespace layercast::inline host {
 namespace {
 
-// Like a block's, they overflow the first cache and fit the second.
-constexpr std::uint32_t kPackets = 256;
-constexpr std::size_t kLines = 16;
-constexpr std::size_t kPacketBytes = kLines * kCacheLine;
-constexpr std::uint32_t kDraws = 8000;
-constexpr std::size_t kRounds = 5;
+constexpr std::uint32_t kPhones = 32;
+constexpr std::uint32_t kPhonesToWarmUp = 4;
+constexpr std::uint32_t kPacketBytes = 1000;
+// The source packets and all the packets of each layer, as for a video of 4 Mbit/s in a stadium.
+constexpr std::array<std::array<std::uint32_t, 2>, 4> kLayers{
+    {{38, 170}, {88, 241}, {125, 231}, {250, 328}}};
+constexpr std::uint32_t kSlots = 970;
+
+EncodedSegment make_block() {
+  constexpr std::uint32_t kStride = 373;  // It spreads each layer over the block.
+  Plan plan{.packet_bytes = kPacketBytes};
+  plan.allocation.schedule.resize(kSlots);
+  std::vector<Bytes> layers;
+  std::uint32_t sent = 0;
+  for (const auto [sources, packets] : kLayers) {
+    layers.emplace_back(std::size_t{sources} * kPacketBytes);
+    plan.allocation.layers.push_back({sources, packets, shuffled_code(sources, packets)});
+    for (const std::uint32_t end = sent + packets; sent < end; ++sent)
+      plan.allocation.schedule[sent * kStride % kSlots] = layers.size();
+  }
+  plan.contents = contents_of(plan, layers);
+  return {plan, layers};
+}
+
+const Scenario& stadium() {
+  static const Scenario scenario{
+      .packet_bytes = kPacketBytes,
+      .budget = kSlots,
+      .groups = {{.phones = kPhones, .loss = {.process = TimedBursts{{0.05, 0.3}, 60}}}}};
+  return scenario;
+}
+
+std::array<std::uint32_t, kPhones> all_phones() {
+  std::array<std::uint32_t, kPhones> numbers{};
+  std::iota(numbers.begin(), numbers.end(), 0);
+  return numbers;
+}
 
 }  // namespace
 
-Yardstick::Yardstick() : packets_(kPackets * kPacketBytes, 1), sum_(kPacketBytes) {
-  constexpr std::uint32_t kStride = 157;
-  for (std::uint32_t i = 0; i < kPackets; ++i) {
-    const std::size_t place = i * kStride % kPackets * kPacketBytes;
-    terms_.push_back({&packets_[place], static_cast<std::uint8_t>(i | 2U)});
-    places_.push_back(static_cast<Place>(place));
-  }
-  key_.packets.assign(kPackets, {1, 1});
+Yardstick::Yardstick() : phones_(stadium()) {
+  static const EncodedSegment block = make_block();
+  phones_.tune(block.air());
+  play();  // The first phones also draw the rows, and get their memory.
 }
 
-// A phone's time goes to sums, products and the hash, and to scalar work such as its draws. A busy
-// other thread of the core slows the first three less than it does a phone, and the last more.
-void Yardstick::round() {
-  kernel_.add(sum_.data(), terms_, kLines);
-  kernel_.combine(sum_.data(), terms_, 1, kLines);
-  HashState state{};
-  kernel_.hash->absorb(packets_.data(), places_, kLines, key_, state);
-  Random random(Stream::kLosses, {hits_});
-  std::uint64_t hits = 0;
-  for (std::uint32_t draw = 0; draw < kDraws; ++draw) hits += random.next() >> 61U == 0 ? 1 : 0;
-  hits_ = hits;
-}
+std::span<const Outcome> Yardstick::play() { return phones_.play(all_phones()); }
 
 Duration Yardstick::time() {
-  std::array<Duration, kRounds> times{};
-  for (Duration& time : times) {
-    const Duration before = thread_cpu_time();
-    round();
-    time = thread_cpu_time() - before;
-  }
-  std::ranges::sort(times);
-  return times[kRounds / 2];
+  const std::array numbers = all_phones();
+  phones_.play(std::span(numbers).first(kPhonesToWarmUp));
+  const Duration before = thread_cpu_time();
+  play();
+  return (thread_cpu_time() - before) / kPhones;
 }
 
 }  // namespace layercast::inline host

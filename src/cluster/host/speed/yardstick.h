@@ -1,35 +1,26 @@
-// A fixed piece of work like a phone's, whose CPU time shows how fast a core is at this moment.
-// That halves on a rented core while its other thread is busy. It takes nothing from any run.
+// A few made-up phones on a made-up block, whose CPU time shows how fast a core is at this moment.
+// That halves on a rented core while its other thread is busy. They take nothing from any run, and
+// always meet the same losses. See journal/decisions/trusting-a-reading.md.
 #pragma once
 
-#include <cstdint>
-#include <vector>
+#include <span>
 
-#include "core/base/bytes.h"
 #include "core/base/duration.h"
-#include "core/field/kernel.h"
+#include "core/phone/phone.h"
 
 namespace layercast::inline host {
 
 class Yardstick {
  public:
   Yardstick();
-  Yardstick(const Yardstick&) = delete;
-  Yardstick& operator=(const Yardstick&) = delete;
 
-  // The median CPU time of a few rounds, so neither cold caches nor an interrupt count.
+  // The work that is timed. The outcomes are valid until the next call.
+  std::span<const Outcome> play();
+  // Its CPU time for each phone, once the caches hold the block.
   Duration time();
 
  private:
-  void round();
-
-  const Kernel& kernel_ = chosen_kernel();
-  AlignedBytes packets_;
-  AlignedBytes sum_;
-  std::vector<Term> terms_;
-  std::vector<Place> places_;
-  HashKey key_;
-  std::uint64_t hits_ = 0;  // So that the draws are really made.
+  Phones phones_;
 };
 
 }  // namespace layercast::inline host

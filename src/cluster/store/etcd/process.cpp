@@ -176,7 +176,8 @@ EtcdFlags address_flags(const Node& self, Port client, Port peer) {
 
 EtcdProcess::EtcdProcess(const NodeContext& context, EtcdFlags flags,
                          const std::string& members_themselves)
-    : output_(context.data_directory / kOutput),
+    : files_(files_in(context.data_directory)),
+      output_(context.data_directory / kOutput),
       clients_(authority_for_clients(context.layout, context.keys)),
       peers_(authority_for_peers(context.layout, context.keys) + members_themselves),
       certificate_(certificate_for_peers(context)),
@@ -195,6 +196,11 @@ EtcdFlags member_flags(const NodeContext& context, const std::string& token, boo
   // etcd derives the identities of the cluster and its first members from this.
   flags["initial-cluster-token"] = token;
   return flags;
+}
+
+bool EtcdProcess::has_started() const {
+  std::error_code ignored;
+  return exists(files_ / "member/wal", ignored);
 }
 
 // etcd appends, so it goes on at the new end.

@@ -38,6 +38,9 @@ class EtcdProcess {
   // Where it keeps its files.
   static Path files_in(const Path& data_directory) { return data_directory / "etcd-scratch"; }
 
+  // Whether it has made its log, which it does just before it begins to answer its peers.
+  bool has_started() const;
+
   // A frozen etcd neither sends nor answers, like one whose network is cut. Keep calling it, since
   // the end of a pause thaws the whole node.
   void set_frozen(bool frozen);
@@ -52,6 +55,7 @@ class EtcdProcess {
   std::optional<std::string> ending();
 
  private:
+  Path files_;
   Path output_;
   // Whom each of its ports trusts.
   MemoryFile clients_;

@@ -25,8 +25,8 @@ using namespace std::chrono_literals;
 constexpr Duration kTick = 50ms;
 constexpr Duration kHealthCheckPeriod = 2s;
 
-// Members that start together each wait a second for the other to say that it is new.
-constexpr Duration kBootstrapStagger = 50ms;
+// For each member that starts its etcd before this one. Starting out of turn costs as much.
+constexpr Duration kLongestTurn = 1s;
 
 // How long etcd may fail to serve, with all members in touch, before it is replaced. It doubles
 // each time, so that a slow machine gets there in the end.
@@ -209,6 +209,10 @@ class Member : public Role {
 
   void tick() {
     if (etcd_) etcd_->set_frozen(context_.network.is_cut());
+    if (!me_.has_started && (etcd_ ? etcd_->has_started() : lends_)) {
+      me_.has_started = true;
+      peers_.announce(me_);
+    }
     // Counted in ticks, so that a pause of this process is not held against etcd.
     const bool unwell = lends_ || (etcd_ && !serving_ && hears_all(peers_.members()));
     unwell_for_ = unwell ? unwell_for_ + kTick : Duration{};
@@ -229,6 +233,8 @@ class Member : public Role {
       seek_generation();
     } else if (lends_) {
       lend();
+    } else if (!etcd_) {
+      await_turn();
     } else if (stranded_) {
       rescue();
     } else {
@@ -295,13 +301,16 @@ class Member : public Role {
     // Every other time, since all three may be failing.
     lends_ = lends_ || (failed_starts_ >= kFailedStartsToReport && !lent_last_time_);
     lent_last_time_ = lends_;
-    if (lends_) return;
-    ask(
-        [this] {
-          std::this_thread::sleep_for(kBootstrapStagger * context_.self.index);
-          return Headway::kSome;
-        },
-        [this](Headway /*slept*/) { start_etcd(); });
+    latest_start_ = BootClock::now() + kLongestTurn * context_.self.index;
+    if (!lends_) await_turn();
+  }
+
+  void await_turn() {
+    peers_.announce(me_);
+    if (has_turn_to_start(peers_.members(), context_.self.index) ||
+        BootClock::now() >= latest_start_) {
+      start_etcd();
+    }
   }
 
   void join(const ClusterConfig& config) {
@@ -400,6 +409,7 @@ class Member : public Role {
   bool takes_requests_ = false;  // Also while older plans are still to be filled in.
   bool busy_ = false;
   Instant due_;
+  Instant latest_start_;
   Duration unwell_for_{};
   Duration tolerance_ = kFirstTolerance;
   int failed_starts_ = 0;

@@ -60,6 +60,16 @@ std::optional<ClusterConfig> config_to_bootstrap(const Members& members, std::ui
   return signed_by_all ? me.config : std::nullopt;
 }
 
+bool has_turn_to_start(const Members& members, std::uint32_t self) {
+  const ClusterConfig& config = *members[self]->config;
+  for (std::uint32_t index = 0; index < self; ++index) {
+    const std::optional<MemberState>& other = members[index];
+    if (other && other->incarnation == config.incarnations[index] && !other->has_started)
+      return false;
+  }
+  return true;
+}
+
 std::optional<ClusterConfig> config_to_join(const Members& members, std::uint32_t self) {
   std::optional<ClusterConfig> config;
   for (std::uint32_t index = 0; index < kStores; ++index) {

@@ -73,6 +73,8 @@ struct MemberState {
   std::uint64_t process = 0;
   // Whom it hears as each of the other members.
   std::array<NameHolder, kStores> heard{};
+  // Whether its etcd has started, or it will run none.
+  bool has_started = false;
 
   bool operator==(const MemberState&) const = default;
 };
@@ -97,6 +99,11 @@ std::optional<ClusterConfig> config_to_sign(const Members& members);
 
 // The configuration under which a waiting member bootstraps etcd.
 std::optional<ClusterConfig> config_to_bootstrap(const Members& members, std::uint32_t self);
+
+// Whether a member that bootstraps has nobody to wait for before it starts etcd. A new etcd asks
+// the others whether it is new, and answers nobody until it knows. Those that start together each
+// lose a second on each other, so they start in order. This only saves time.
+bool has_turn_to_start(const Members& members, std::uint32_t self);
 
 // The configuration of the generation that a waiting member asks to join as a learner.
 std::optional<ClusterConfig> config_to_join(const Members& members, std::uint32_t self);

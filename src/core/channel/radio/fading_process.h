@@ -10,6 +10,7 @@
 #include <array>
 #include <cstdint>
 #include <span>
+#include <type_traits>
 #include <vector>
 
 #include "core/base/random.h"
@@ -108,28 +109,36 @@ void FadingProcess::follow(Random paths, Random errors, std::span<const TapeTime
   Each at_start{};
   Each slope{};
   Each bend{};
-  const auto go_on_to = [&](std::uint32_t point) {
-    at_start = slope = bend = {};
-#pragma GCC unroll 4
+  const std::array scatter = scatter_;
+  const float sight = sight_;
+  const auto go_on_to = [&](std::uint32_t point, auto has_start) {
+    std::array<std::array<const TapePoint*, 2>, kBranches> at;
     for (int branch = 0; branch < kBranches; ++branch) {
-      const TapePoint* const one = tape + (reads[branch][0] + point) * kStride % kTapePoints;
-      const TapePoint* const other = tape + (reads[branch][1] + point) * kStride % kTapePoints;
-      const float scatter = scatter_[branch];
-      const float sight = branch == 0 ? sight_ : 0;
+      for (const int read : {0, 1})
+        at[branch][read] = tape + (reads[branch][read] + point) * kStride % kTapePoints;
+    }
 #pragma GCC unroll 1
-      for (std::uint32_t phone = 0; phone < kPhones; ++phone) {
-        const TapePoint sum = one[phone] + other[phone];
+    for (std::uint32_t phone = 0; phone < kPhones; ++phone) {
+      std::array<float, 3> sums{};
+#pragma GCC unroll 4
+      for (int branch = 0; branch < kBranches; ++branch) {
+        const TapePoint sum = at[branch][0][phone] + at[branch][1][phone];
         const float x = re[branch][phone];
         const float y = im[branch][phone];
         re[branch][phone] =
-            static_cast<float>(static_cast<std::int32_t>(sum << 16)) * scatter + sight;
-        im[branch][phone] = static_cast<float>(static_cast<std::int32_t>(sum)) * scatter;
+            static_cast<float>(static_cast<std::int32_t>(sum << 16)) * scatter[branch] +
+            (branch == 0 ? sight : 0);
+        im[branch][phone] = static_cast<float>(static_cast<std::int32_t>(sum)) * scatter[branch];
         const float dx = re[branch][phone] - x;
         const float dy = im[branch][phone] - y;
-        at_start[phone] += x * x + y * y;
-        slope[phone] += x * dx + y * dy;
-        bend[phone] += dx * dx + dy * dy;
+        sums[0] += x * x + y * y;
+        sums[1] += x * dx + y * dy;
+        sums[2] += dx * dx + dy * dy;
       }
+      if (!has_start) continue;
+      at_start[phone] = sums[0];
+      slope[phone] = sums[1];
+      bend[phone] = sums[2];
     }
   };
 
@@ -138,8 +147,8 @@ void FadingProcess::follow(Random paths, Random errors, std::span<const TapeTime
   for (std::uint32_t slot = 0; slot < times.size(); ++slot) {
     const TapeTime time = times[slot] + fraction;
     if (const std::uint64_t point = time >> 32; point != stretch) {
-      if (point != stretch + 1) go_on_to(point);
-      go_on_to(point + 1);
+      if (point != stretch + 1) go_on_to(point, std::false_type());
+      go_on_to(point + 1, std::true_type());
       stretch = point;
     }
     const float along = static_cast<float>(static_cast<std::uint32_t>(time) >> 8) * 0x1p-24F;

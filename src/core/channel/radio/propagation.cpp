@@ -158,8 +158,13 @@ double unfaded_loss(double margin_db) {
 }
 
 Propagation::Propagation(std::optional<Fading> fading, SlowDrift drift, Antennas antennas,
-                         std::vector<double> code_rates, const BandQuantiles& known)
-    : fading_(fading), drift_(drift), antennas_(antennas), code_rates_(std::move(code_rates)) {
+                         std::vector<double> code_rates, const BandQuantiles& known,
+                         double spacing_khz)
+    : fading_(fading),
+      drift_(drift),
+      antennas_(antennas),
+      code_rates_(std::move(code_rates)),
+      spacing_khz_(spacing_khz) {
   if (!varies()) return;
   ensure(!is_wide() || !code_rates_.empty());
   Fading its = fading.value_or(Fading{.rician_k = HUGE_VAL});
@@ -181,11 +186,23 @@ std::shared_ptr<const Propagation> Propagation::under(DelayProfile profile,
                                                       const Antennas& antennas) const {
   std::optional<Fading> fading = fading_;
   if (fading) fading->profile = profile;
-  return std::make_shared<const Propagation>(fading, drift_, antennas, code_rates_);
+  return std::make_shared<const Propagation>(fading, drift_, antennas, code_rates_, BandQuantiles(),
+                                             spacing_khz_);
 }
 
-double Propagation::gain_db() const {
-  return antennas_.each_has_the_sinr ? 10 * portable_log(antennas_.count) / std::numbers::ln10 : 0;
+// Under Clarke's spectrum a subcarrier leaks at most (pi f / spacing)^2 / 6 of its scattered power
+// (Li and Cimini, 2001). That acts as more noise, which combining lowers as far as the antennas
+// differ. See journal/decisions/true-fading.md.
+double Propagation::received_db(double seat_db) const {
+  const auto to_db = [](double factor) { return 10 * portable_log(factor) / std::numbers::ln10; };
+  const double count = antennas_.count;
+  const double combined_db = seat_db + (antennas_.each_has_the_sinr ? to_db(count) : 0);
+  if (!fading_ || spacing_khz_ == 0) return combined_db;
+  constexpr double kMostLeak = 0.99;
+  const double turn = std::numbers::pi * fading_->doppler_hz / (1000 * spacing_khz_);
+  const double leak = std::min(turn * turn / 6, kMostLeak) / (1 + fading_->rician_k);
+  const double alike = (1 + (count - 1) * antennas_.correlation) / count;
+  return combined_db + to_db((1 - leak) / (1 + leak * alike * from_db(combined_db)));
 }
 
 const FadingProcess& Propagation::process() const {

@@ -36,7 +36,8 @@ class Propagation {
  public:
   // A delay profile needs each mode's code rate. `known` is empty, or what band_quantiles() gave.
   Propagation(std::optional<Fading> fading, SlowDrift drift, Antennas antennas = {},
-              std::vector<double> code_rates = {}, const BandQuantiles& known = {});
+              std::vector<double> code_rates = {}, const BandQuantiles& known = {},
+              double spacing_khz = 0);
 
   // Of a stored run whose phones met fading_chain.h. Its mean losses are the chain's.
   static Propagation with_chain(std::optional<Fading> fading, SlowDrift drift);
@@ -47,11 +48,13 @@ class Propagation {
   const std::optional<Fading>& fading() const { return fading_; }
   const SlowDrift& drift() const { return drift_; }
   const Antennas& antennas() const { return antennas_; }
+  // Between subcarriers. With 0, Doppler leaks nothing from one into the others.
+  double spacing_khz() const { return spacing_khz_; }
   bool drifts() const { return drift_.deviation_db > 0; }
   bool varies() const { return fading_ || drifts(); }
   bool has_chain() const { return has_chain_; }
-  // What the antennas add to a seat's SINR.
-  double gain_db() const;
+  // A seat's mean SINR after combining, less what Doppler does to narrow subcarriers.
+  double received_db(double seat_db) const;
 
   // These need a signal that varies.
   const FadingProcess& process() const;
@@ -78,6 +81,7 @@ class Propagation {
   SlowDrift drift_;
   Antennas antennas_;
   std::vector<double> code_rates_;
+  double spacing_khz_;
   bool has_chain_ = false;
   std::shared_ptr<MadeOnce<FadingProcess>> process_;
   std::shared_ptr<Tables> tables_;

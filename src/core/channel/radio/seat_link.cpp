@@ -1,6 +1,7 @@
 #include "core/channel/radio/seat_link.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <numbers>
@@ -19,9 +20,13 @@ enum LinkFork : std::uint8_t { kDriftPhase, kSpells, kFades, kBlockErrors };
 void lose_below(float level, std::span<const float> powers, std::uint32_t begin, std::uint32_t end,
                 SlotWords lost) {
   for_each_word(begin, end, [&](std::size_t word, std::uint64_t mask) {
-    std::uint64_t bits = 0;
+    // A byte for each slot can be vectorised, and a product gathers the low bits of eight.
+    std::array<std::uint8_t, kWordSlots> is_below;
     for (std::uint32_t bit = 0; bit < kWordSlots; ++bit)
-      bits |= std::uint64_t{powers[word * kWordSlots + bit] < level} << bit;
+      is_below[bit] = powers[word * kWordSlots + bit] < level ? 1 : 0;
+    std::uint64_t bits = 0;
+    for (const std::uint64_t eight : std::bit_cast<std::array<std::uint64_t, 8>>(is_below))
+      bits = bits >> 8 | (eight * 0x0102040810204080 & 0xff00000000000000);
     lost[word] |= bits & mask;
   });
 }
@@ -31,7 +36,7 @@ void lose_below(float level, std::span<const float> powers, std::uint32_t begin,
 SeatLink::SeatLink(const RadioLink& link, double placement, std::size_t mode)
     : propagation_(link.propagation.get()),
       mode_(link.first_mode + std::min(mode, link.thresholds_db.size() - 1)),
-      margin_db_(link.seats->at(placement) + propagation_->gain_db() -
+      margin_db_(propagation_->received_db(link.seats->at(placement)) -
                  link.thresholds_db[mode_ - link.first_mode]),
       is_independent_(link.is_independent) {}
 

@@ -47,6 +47,8 @@ class SeatLink {
   SeatLink(const RadioLink& link, double placement, std::size_t mode);
 
   const Propagation& propagation() const { return *propagation_; }
+  // Among the propagation's.
+  std::size_t mode() const { return mode_; }
   double mean_loss() const { return propagation_->mean_loss_at(margin_db_, mode_); }
   // Exact for a signal that neither fades nor drifts. Otherwise no promise rests on it.
   double packet_loss(const PacketSpan& span) const;

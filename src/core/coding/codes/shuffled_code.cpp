@@ -2,40 +2,37 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 #include <vector>
 
 #include "core/base/random.h"
+#include "core/coding/codes/shuffled_rule.h"
 #include "core/coding/solvers/solver_costs.h"
 #include "core/coding/solvers/solvers.h"
 
 namespace layercast::inline coding {
 namespace {
 
-constexpr std::uint32_t kFewestSources = 16;
-constexpr std::uint32_t kMostSources = 10'000;
-constexpr std::uint32_t kMostPackets = 200'000;
-constexpr std::uint64_t kLeastWeight = 5;
-constexpr std::uint64_t kLeastSturdyWeight = 8;
-constexpr std::uint64_t kTimesAsSturdy = 16;
-// By a phone that hears K packets.
-constexpr std::uint64_t kFurtherDenseHeard = 6;
-
 struct LawTerms {
   double dense;
-  double per_source;
+  double per_waste;
 };
 
 constexpr std::array<LawTerms, kLawSpare + 1> kLaw = [] {
   std::array<LawTerms, kLawSpare + 1> law{};
   double dense = 1.0 / 255;
-  double sparse = 1.0 / 1600;
+  double sparse = 1;
   for (std::uint32_t spare = 0; spare <= kLawSpare; ++spare, dense /= 256, sparse *= 0.75) {
-    law[spare] = {dense, sparse / (spare + 2)};
+    law[spare] = {dense, sparse / (spare + 1)};
   }
   return law;
 }();
 
 }  // namespace
+
+std::uint32_t rows_in_deck(std::uint32_t sources, std::uint32_t weight) {
+  return std::max((sources - (weight + 1) / 2) / weight, 1U);
+}
 
 bool ShuffledRows::has(PacketRole role, std::uint32_t sources) const {
   return weight > 0 && weight <= sources &&
@@ -46,23 +43,26 @@ void ShuffledRows::draw(std::uint32_t seed, PacketRole role, ByteSpan row) const
   RandomRows().draw(seed, role, row);
 }
 
-// Floyd's sampling (Bentley and Floyd, "A sample of brilliance", 1987).
+// Fisher and Yates's shuffle, as far as the rows need it. They are dealt by rising number.
 void ShuffledRows::draw_xor(std::uint32_t seed, std::uint32_t sources,
                             std::span<const std::uint32_t> numbers,
                             std::span<std::uint32_t> columns) const {
-  std::vector<std::uint8_t> marks(sources);
-  std::uint8_t* const is_drawn = marks.data();
-  for (std::size_t i = 0; i < numbers.size(); ++i) {
-    const std::span<std::uint32_t> row = columns.subspan(i * weight, weight);
-    Random random(Stream::kShuffledRows, {seed, numbers[i]});
-    std::uint32_t newest = sources - weight;
-    for (std::uint32_t& column : row) {
-      const std::uint32_t tried = random.below(newest + 1);
-      column = is_drawn[tried] != 0 ? newest : tried;
-      is_drawn[column] = 1;
-      ++newest;
+  if (numbers.empty()) return;
+  std::vector<std::uint32_t> order(numbers.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](std::size_t i) { return numbers[i]; });
+  const std::uint32_t rows = rows_in_deck(sources, weight);
+  std::vector<std::uint32_t> cards(sources);
+  for (auto next = order.begin(); next != order.end();) {
+    const std::uint32_t deck = numbers[*next] / rows;
+    Random random(Stream::kShuffledRows, {seed, deck});
+    std::iota(cards.begin(), cards.end(), 0);
+    for (std::uint32_t dealt = 0; next != order.end() && numbers[*next] / rows == deck; ++next) {
+      const std::uint32_t first = numbers[*next] % rows * weight;
+      for (; dealt < first + weight; ++dealt)
+        std::swap(cards[dealt], cards[dealt + random.below(sources - dealt)]);
+      std::copy_n(&cards[first], weight, &columns[std::size_t{*next} * weight]);
     }
-    for (const std::uint32_t column : row) is_drawn[column] = 0;
   }
 }
 
@@ -70,50 +70,35 @@ void ShuffledRows::solve(Solvers& solvers, RepairRows& rows) const {
   solvers.xor_rows.decode(rows, solvers.context.heard.repair_rows);
 }
 
-// A phone that heard K packets lost about K R / N sources, and each is in none of its XOR rows with
-// a chance near (K / N)^w. The weight makes that rare, and the dense rows cover the nullity left.
-std::optional<ShuffledCode> ShuffledCode::of(LayerSize size, bool sturdy) {
-  const std::uint64_t k = size.source_packets;
-  const std::uint64_t n = size.packets;
-  if (k < kFewestSources || k > kMostSources || n <= k || n > kMostPackets) return std::nullopt;
-  constexpr std::uint64_t kOne = 1 << 20;
-  std::uint64_t weight = 0;
-  for (std::uint64_t uncovered = (8000 + k) * (sturdy ? kTimesAsSturdy : 1) * kOne * (n - k) / n;
-       weight < (sturdy ? kLeastSturdyWeight : kLeastWeight) ||
-       (uncovered > kOne && weight < k / 2);
-       ++weight) {
-    uncovered = uncovered * k / n;
-  }
-  const std::uint64_t dense = 7 * n / (10 * weight) + n * (2 * k + 700) / (k * (k + 50)) + 1 +
-                              (sturdy ? kFurtherDenseHeard * n / k : 0);
-  if (dense >= n - k) return std::nullopt;
-  return ShuffledCode{static_cast<std::uint32_t>(weight), static_cast<std::uint32_t>(dense),
-                      sturdy};
-}
-
-PacketRole ShuffledCode::role_of(LayerSize size, std::uint32_t number) const {
+PacketRole ShuffledPackets::role_of(LayerSize size, std::uint32_t number) const {
   const std::uint32_t first_xor = size.source_packets + globals;
   if (number >= first_xor) return {PacketKind::kXor, number - first_xor};
   return {number < size.source_packets ? PacketKind::kSource : PacketKind::kGlobal, number};
 }
 
 // Fisher and Yates's. That of the standard library differs from one library to the next.
-void ShuffledCode::shuffle(std::uint32_t seed, std::span<PacketRole> roles) {
+void ShuffledPackets::shuffle(std::uint32_t seed, std::span<PacketRole> roles) {
   Random random(Stream::kShuffle, {seed});
   for (std::uint32_t left = roles.size(); left > 1; --left) {
     std::swap(roles[left - 1], roles[random.below(left)]);
   }
 }
 
-DecodeCost ShuffledCode::cost(const Hearing& hearing) const {
+DecodeCost ShuffledPackets::cost(const Hearing& hearing) const {
   return cost_of_xor_rows(hearing, weight, globals);
 }
 
-double ShuffledCode::failure(std::uint32_t source_packets, std::int64_t spare) const {
+std::optional<ShuffledCode> ShuffledCode::of(LayerSize size, double most_waste) {
+  return lightest_code(size, most_waste);
+}
+
+bool ShuffledCode::fits(LayerSize size) const { return code_of_weight(size, weight) == *this; }
+
+double ShuffledCode::failure(std::uint32_t /*source_packets*/, std::int64_t spare) const {
   if (spare < 0) return 1;
   const LawTerms& terms = kLaw[std::min<std::int64_t>(spare, kLawSpare)];
-  return std::min(terms.dense + source_packets * terms.per_source / (sturdy ? kTimesAsSturdy : 1),
-                  1.0);
+  const double level = std::min(terms.per_waste, kLaw[kLevelSpare].per_waste);
+  return std::min(terms.dense + waste * terms.per_waste + (tail_for(waste) - waste) * level, 1.0);
 }
 
 }  // namespace layercast::inline coding

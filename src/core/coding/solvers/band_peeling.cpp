@@ -6,12 +6,6 @@
 namespace layercast::inline coding {
 namespace {
 
-std::uint64_t as_bits(std::span<const std::uint32_t> rows, std::uint32_t first) {
-  std::uint64_t bits = 0;
-  for (const std::uint32_t row : rows) bits |= std::uint64_t{1} << (row - first);
-  return bits;
-}
-
 std::uint64_t rows_with_one(const XorMatrix::Band& band, std::span<const std::uint32_t> unknowns) {
   std::uint64_t any = 0;
   std::uint64_t several = 0;
@@ -48,8 +42,7 @@ std::span<std::uint32_t> peel_bands(const XorMatrix& matrix, const HeardRows& he
   for (std::size_t before = lost; !unknowns.empty(); before = unknowns.size()) {
     for (std::size_t i = 0; i < matrix.bands() && !unknowns.empty(); ++i) {
       const XorMatrix::Band band = matrix.band(i);
-      if (i == asked)
-        heard_in[asked++] = as_bits(heard(band.first_row, band.end_row), band.first_row);
+      if (i == asked) heard_in[asked++] = heard.band(band.first_row, band.end_row);
       if (const std::uint64_t rows = rows_with_one(band, unknowns) & heard_in[i])
         unknowns = unknowns.first(take_rows(band, rows, unknowns, steps + lost - unknowns.size()));
     }

@@ -3,16 +3,12 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <span>
 
 #include "core/coding/rows/xor_matrix.h"
+#include "core/coding/solvers/heard_rows.h"
 
 namespace layercast::inline coding {
-
-// The rows from `first` up to `end` that a phone heard, in order. Valid until the next call.
-using HeardRows =
-    std::function<std::span<const std::uint32_t>(std::uint32_t first, std::uint32_t end)>;
 
 // Writes a step for each unknown that it peels, and gives the others, in the memory of `unknowns`.
 // It stops once a pass gains little. `steps` must have room for all.

@@ -10,6 +10,13 @@
 
 namespace layercast::inline coding {
 
+// A packet that one phone heard with other bytes than the rest.
+struct OwnPacket {
+  bool is_repair;
+  std::uint32_t index;  // Its row, or its column.
+  PacketIn payload;
+};
+
 class StripPackets {
  public:
   // By column and by row. Keeps a view of the repair packets.
@@ -24,6 +31,7 @@ class StripPackets {
   }
 
   StripShape shape() const { return shape_; }
+  std::size_t count() const { return packets_.size(); }
   // By column, and then zeros for a gap.
   const std::vector<Place>& sources() const { return source_places_; }
 
@@ -33,6 +41,16 @@ class StripPackets {
       packets_.push_back(repairs_[row]);
     }
     return repair_places_[row];
+  }
+
+  // Where the shared packet lies, or kZerosPlace if no phone has taken it.
+  Place place_of(const OwnPacket& packet) const {
+    return (packet.is_repair ? repair_places_ : source_places_)[packet.index];
+  }
+
+  Place take_own(const OwnPacket& packet) {
+    packets_.push_back(packet.payload);
+    return shape_.of_packet(packets_.size() - 1);
   }
 
   // Once a phone can recover the layer. A source packet that is null is lost to all, so nobody

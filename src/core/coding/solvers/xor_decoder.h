@@ -16,6 +16,7 @@ class XorDecoder {
  private:
   DecodeContext& context_;
   XorBatch batch_;
+  std::vector<std::uint64_t> offered_;
 };
 
 }  // namespace layercast::inline coding

@@ -15,11 +15,18 @@ Place* copy_places(std::span<const std::uint32_t> columns, const Place* places, 
   return out;
 }
 
+// An inactive unknown takes one strip for itself and one for its bit, and a free one a third.
+std::size_t most_scratch(const XorSystem& system) {
+  const std::size_t inactive = system.inactive().size();
+  return system.steps().size() + 2 * inactive + system.shortfall() +
+         divide_up(inactive, kTableInputs) * (kTableSums - kTableInputs - 1);
+}
+
 }  // namespace
 
 DecodeWork XorProgram::write(const XorSystem& system, RepairRows& rows,
                              std::span<const std::uint32_t> dense_heard, StripPackets& packets,
-                             PacketBuffer& scratch) {
+                             PacketBuffer& scratch, ScratchRange in_use) {
   const XorMatrix& matrix = rows.xor_matrix();
   DecodeWork work{.rank = matrix.columns() - system.shortfall(),
                   .inverted = static_cast<std::uint32_t>(system.inactive().size())};
@@ -34,7 +41,8 @@ DecodeWork XorProgram::write(const XorSystem& system, RepairRows& rows,
 
   shape_ = packets.shape();
   places_ = packets.sources();
-  scratch_ = terms_ = 0;
+  terms_ = 0;
+  scratch_.end = scratch_.begin = most_scratch(system) <= in_use.begin ? 0 : in_use.end;
   stages_.clear();
   add_steps(system, matrix, packets);
   if (!system.inactive().empty()) {
@@ -43,8 +51,18 @@ DecodeWork XorProgram::write(const XorSystem& system, RepairRows& rows,
     make_tables();
     add_shares(system);
   }
+  first_sums_ = {};
+  if (!system.steps().empty()) {
+    first_sums_ = {{code_.data(), stages_.front().end}, stages_.front().terms};
+    stages_.erase(stages_.begin());
+  }
   work.multiply_adds = terms_ + chosen.size() * (matrix.columns() + work.inverted);
   return work;
+}
+
+void XorProgram::substitute(Place shared, Place own) {
+  for (std::vector<Place>* const places : {&code_, &places_, &free_.operands()})
+    std::ranges::replace(*places, shared, own);
 }
 
 Place* XorProgram::open_stage(std::size_t sums, std::size_t terms) {
@@ -66,13 +84,40 @@ void XorProgram::add_steps(const XorSystem& system, const XorMatrix& matrix,
                            StripPackets& packets) {
   Place* const places = places_.data();
   for (const std::uint32_t column : system.inactive()) places[column] = kZerosPlace;
-  Place* out = open_stage(system.steps().size(), matrix.weight());
-  for (const XorEntry step : system.steps()) {
-    places[entry_column(step)] = packets.take_repair(entry_row(step));
-    out = copy_places(matrix.columns_of(entry_row(step)), places, out);
-    *out++ = places[entry_column(step)] = new_scratch();
+  if (system.steps().empty()) return;
+  const std::size_t weight = matrix.weight();
+  Place* out = open_stage(system.steps().size(), weight);
+  // In locals, since a store to a place might change a member for all that the compiler knows.
+  const std::uint32_t* const rows = matrix.columns_of(matrix.first_row()).data();
+  const std::size_t first_row = matrix.first_row();
+  const auto width = static_cast<Place>(shape_.bytes());
+  Place scratch = shape_.of_scratch(scratch_.end);
+  const auto write = [&](auto terms) {
+    for (const XorEntry step : system.steps()) {
+      places[entry_column(step)] = packets.take_repair(entry_row(step));
+      out = copy_places({rows + (entry_row(step) - first_row) * terms, terms}, places, out);
+      *out++ = places[entry_column(step)] = scratch;
+      scratch -= width;
+    }
+  };
+  switch (weight) {
+    case 3:
+      write(std::integral_constant<std::size_t, 3>());
+      break;
+    case 4:
+      write(std::integral_constant<std::size_t, 4>());
+      break;
+    case 5:
+      write(std::integral_constant<std::size_t, 5>());
+      break;
+    case 6:
+      write(std::integral_constant<std::size_t, 6>());
+      break;
+    default:
+      write(weight);
   }
-  close_stage(out, matrix.weight());
+  scratch_.end += system.steps().size();
+  close_stage(out, weight);
 }
 
 void XorProgram::add_pivots(const XorSystem& system, const XorMatrix& matrix,
@@ -136,14 +181,14 @@ void XorProgram::add_shares(const XorSystem& system) {
   close_stage(out, tables + 1);
 }
 
-void XorProgram::run(PacketOut base, std::size_t lines) {
-  const Place* from = code_.data();
+void XorProgram::run_stages(PacketOut base, std::size_t lines) {
+  const Place* from = code_.data() + first_sums_.program.size();
   for (const Stage& stage : stages_) {
     const Place* const end = code_.data() + stage.end;
     if (stage.terms == 0) {
       free_.run(base, lines);
     } else {
-      kernel_.add_strips(base, {from, end}, stage.terms, lines);
+      kernel_.add_strips(base, {{from, end}, stage.terms}, lines);
     }
     from = end;
   }

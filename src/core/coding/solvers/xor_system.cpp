@@ -19,15 +19,83 @@ void make_room(auto& memory, std::size_t count) {
 }  // namespace
 
 void XorSystem::solve(const XorMatrix& matrix, std::span<const std::uint32_t> lost,
-                      const HeardRows& heard) {
+                      const HeardRows& heard, RowChoice choice) {
   inactive_count_ = 0;
   touched_.clear();
   pivots_.clear();
   make_room(steps_, lost.size() + 1);
   unknowns_.assign(lost.begin(), lost.end());
-  const std::span<const std::uint32_t> rest = peel_bands(matrix, heard, unknowns_, steps_.data());
+  const bool is_stored = choice == RowChoice::kOfStoredPlans;
+  std::span<const std::uint32_t> rest = unknowns_;
+  // Bands soon stall where a row has several unknowns.
+  const bool is_crowded = lost.size() * matrix.weight() > std::size_t{2} * matrix.columns();
+  step_count_ = 0;
+  if (!is_stored && is_crowded && solve_small(matrix, rest, heard)) return;
+  rest = peel_bands(matrix, heard, unknowns_, steps_.data());
   step_count_ = lost.size() - rest.size();
-  if (!rest.empty()) solve_rest(matrix, rest, heard(matrix.first_row(), matrix.end_row()));
+  if (rest.empty() || (!is_stored && !is_crowded && solve_small(matrix, rest, heard))) return;
+  solve_rest(matrix, rest, heard.list(matrix.first_row(), matrix.end_row(), heard_));
+}
+
+// Bands in which it heard nothing are passed over, so that a missing packet changes no choice.
+bool XorSystem::solve_small(const XorMatrix& matrix, std::span<const std::uint32_t> lost,
+                            const HeardRows& heard) {
+  if (lost.size() > SmallSystem::kMostUnknowns || matrix.weight() > 255) return false;
+  std::array<std::uint32_t, SmallSystem::kMostBands> first_rows{};
+  std::size_t found = 0;
+  std::uint32_t end = matrix.first_row();
+  for (std::size_t i = 0; i < matrix.bands() && found < SmallSystem::kMostBands; ++i) {
+    const XorMatrix::Band band = matrix.band(i);
+    first_rows[found] = band.first_row - XorMatrix::kBandRows * found;
+    small_.rows_with[found] = band.rows_with;
+    small_.heard[found] = heard.band(band.first_row, end = band.end_row);
+    found += small_.heard[found] != 0;
+  }
+  for (; end < matrix.end_row(); end += XorMatrix::kBandRows) {
+    if (heard.band(end, std::min(end + XorMatrix::kBandRows, matrix.end_row())) != 0) return false;
+  }
+  if (found == 0) return false;
+  small_.lost = lost;
+  // It pays to leave the second band out if it has few rows, or if the first has plenty.
+  const std::size_t rows = std::popcount(small_.heard[0]);
+  const bool one_may_do = found == 1 || rows >= 2 * lost.size() ||
+                          rows >= lost.size() + std::size_t{4} * std::popcount(small_.heard[1]);
+  for (small_.bands = one_may_do ? 1 : 2;; ++small_.bands) {
+    if (!kernel_.solve_small(small_)) return false;
+    if (small_.pivot_count == small_.inactive_count || small_.bands == found) break;
+  }
+  take_small(matrix, first_rows);
+  return true;
+}
+
+void XorSystem::take_small(const XorMatrix& matrix, std::span<const std::uint32_t> first_rows) {
+  const auto row_of = [&](std::uint32_t row) { return first_rows[row / 64] + row; };
+  const std::uint32_t* const lost = small_.lost.data();
+  XorEntry* const steps = &steps_[step_count_];
+  step_count_ += small_.step_count;
+  inactive_count_ = small_.inactive_count;
+  for (std::size_t i = 0; i < small_.step_count; ++i)
+    steps[i] = xor_entry(row_of(small_.steps[i].row), lost[small_.steps[i].unknown]);
+  if (inactive_count_ == 0) return;
+
+  for (const SmallSystem::Pair pivot : std::span(small_.pivots).first(small_.pivot_count))
+    pivots_.push_back({row_of(pivot.row), pivot.unknown});
+  words_ = 1;
+  make_room(holders_, matrix.columns());
+  make_room(shares_, small_.lost.size());
+  touched_.resize(small_.lost.size());
+  std::size_t count = 0;
+  const auto touch = [&](std::size_t unknown, std::uint32_t shares) {
+    holders_[touched_[count] = lost[unknown]] = count;
+    shares_[count] = shares;
+  };
+  for (; count < inactive_count_; ++count) touch(small_.inactive[count], small_.shares[count]);
+  for (std::size_t i = small_.early_steps; i < small_.step_count; ++i) {
+    const std::uint32_t shares = small_.shares[SmallSystem::kMostInactive + small_.steps[i].row];
+    touch(small_.steps[i].unknown, shares);
+    count += shares != 0;
+  }
+  touched_.resize(count);
 }
 
 void XorSystem::solve_rest(const XorMatrix& matrix, std::span<const std::uint32_t> lost,

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "core/coding/solvers/band_peeling.h"
+#include "core/coding/solvers/decode_context.h"
 
 namespace layercast::inline coding {
 
@@ -27,7 +28,10 @@ class XorSystem {
     std::uint32_t unknown;
   };
 
-  void solve(const XorMatrix& matrix, std::span<const std::uint32_t> lost, const HeardRows& heard);
+  explicit XorSystem(const Kernel& kernel) : kernel_(kernel) {}
+
+  void solve(const XorMatrix& matrix, std::span<const std::uint32_t> lost, const HeardRows& heard,
+             RowChoice choice);
 
   // Each step's row has no unknowns but its own column, those of earlier steps, and inactive ones.
   std::span<const XorEntry> steps() const { return {steps_.data(), step_count_}; }
@@ -46,6 +50,10 @@ class XorSystem {
   }
 
  private:
+  // In registers. False if the system is too large for that.
+  bool solve_small(const XorMatrix& matrix, std::span<const std::uint32_t> lost,
+                   const HeardRows& heard);
+  void take_small(const XorMatrix& matrix, std::span<const std::uint32_t> first_rows);
   void solve_rest(const XorMatrix& matrix, std::span<const std::uint32_t> lost,
                   std::span<const std::uint32_t> heard);
   void count_unknowns(const XorMatrix& matrix, std::span<const std::uint32_t> lost,
@@ -58,6 +66,9 @@ class XorSystem {
   void trace_shares(auto words);
   void eliminate(auto words, std::span<const std::uint32_t> heard);
 
+  SmallSystem small_;
+  const Kernel& kernel_;
+  std::vector<std::uint32_t> heard_;
   std::vector<std::uint32_t> unknowns_;
   std::vector<XorEntry> sums_;             // By row: the sum of its unknowns' entries.
   std::vector<std::uint16_t> is_unknown_;  // By column. All are 0 between systems.

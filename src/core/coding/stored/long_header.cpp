@@ -62,7 +62,11 @@ struct ToWire {
     return {
         .binary = rows.field == Field::kBinary, .repeated = rows.repeated, .shape = rows.density};
   }
-  WireRows operator()(const ShuffledRows& rows) const {
+  WireRows operator()(const ShuffledRows& /*rows*/) const {
+    ensure(false);  // Only plans with the short header have them.
+    return {};
+  }
+  WireRows operator()(const DrawnRows& rows) const {
     return {.has_xor_rows = true, .shuffled = true, .shape = rows.weight};
   }
   WireRows operator()(const RoundRows& rows) const {
@@ -74,7 +78,7 @@ struct ToWire {
 };
 
 CodeRows rows_of(const WireRows& wire) {
-  if (wire.shuffled) return ShuffledRows{wire.shape};
+  if (wire.shuffled) return DrawnRows{{wire.shape}};
   if (wire.has_xor_rows) return RoundRows{wire.shape, wire.repeated};
   if (wire.grouped) return GroupedRows{wire.shape};
   return RandomRows{wire.binary ? Field::kBinary : Field::kBytes, wire.shape, wire.repeated};

@@ -22,18 +22,33 @@
 #include <string_view>
 #include <vector>
 
-namespace layercast::inline field {
+#include "core/field/sums.h"
 
-// Where a packet's strip lies, in bytes from a base (strips.h).
-using Place = std::int32_t;
+namespace layercast::inline field {
 
 // Two words, the low one first. As an element of GF(2^128) modulo x^128 + x^7 + x^2 + x + 1, bit i
 // is the coefficient of x^i.
 using HashLane = std::array<std::uint64_t, 2>;
 
+// Some bytes of one lane of a packet, which are hashed as zeros.
+struct Blank {
+  std::uint32_t packet = 0;
+  std::uint32_t lane = 0;               // From the packet's start.
+  std::array<std::uint8_t, 64> bits{};  // Of its line: ones in those bytes.
+};
+
 struct HashKey {
   std::vector<HashLane> packets;
   std::array<HashLane, 2> points{};  // The variable of the lines, and that of the lanes.
+  std::vector<Blank> blanks;         // By lane, and no two for the same one of a packet.
+};
+
+// The same lines of every packet.
+struct HashedLines {
+  std::uint8_t* base;
+  std::span<const Place> places;
+  std::size_t first;
+  std::size_t count;
 };
 
 // Starts as zeros.
@@ -42,9 +57,11 @@ using HashState = std::array<HashLane, 4>;
 struct LineHash {
   std::string_view name;
   std::size_t vector_bytes;
-  // Takes in the next lines of all the packets, which start at these places.
-  void (*absorb)(const std::uint8_t* base, std::span<const Place> places, std::size_t lines,
-                 const HashKey& key, HashState& state);
+  // Takes in the next lines. Meanwhile it does the sums `beside` on as many lines from the same
+  // base. Those wait for loads and the hash for products, so together they take less than in turn.
+  // They must write to none of the places that are hashed.
+  void (*absorb)(const HashedLines& lines, const HashKey& key, HashState& state,
+                 const Sums& beside);
   HashLane (*finish)(const HashKey& key, const HashState& state);
 };
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "core/field/kernels/sum_loop.h"
 #include "core/field/kernels/vector_loops.h"
 
 namespace layercast::inline field {
@@ -36,17 +37,16 @@ class StripLoops {
     }
   }
 
-  LAYERCAST_TARGET static void add(PacketOut base, std::span<const Place> program,
-                                   std::size_t terms, std::size_t lines) {
+  LAYERCAST_TARGET static void add(PacketOut base, const Sums& sums, std::size_t lines) {
     static constexpr auto kByLines = []<std::size_t... kLess>(std::index_sequence<kLess...>) {
       return std::array{&add_lines<(kLess + 1) * kVectors>...};
     }
     (std::make_index_sequence<kSumVectors / kVectors>());
     for (; lines > kByLines.size(); lines -= kByLines.size()) {
-      kByLines.back()(base, program, terms);
+      kByLines.back()(base, sums);
       base += kByLines.size() * kCacheLine;
     }
-    kByLines[lines - 1](base, program, terms);
+    kByLines[lines - 1](base, sums);
   }
 
  private:
@@ -71,35 +71,10 @@ class StripLoops {
   }
 
   template <std::size_t kCount>
-  LAYERCAST_TARGET static void add_lines(PacketOut base, std::span<const Place> program,
-                                         std::size_t terms) {
-    for (const Place *next = program.data(), *end = next + program.size(); next != end; ++next) {
-      const Place* const output = next + terms;
-      Vector sums[kCount];
-      if (terms % 2 != 0) {
-        const PacketIn input = base + *next++;
-        LAYERCAST_UNROLL for (std::size_t v = 0; v < kCount; ++v) {
-          sums[v] = Isa::held(Loops::load(input + v * kWidth));
-        }
-      } else {
-        const auto [first, second] = two_strips(base, next);
-        next += 2;
-        LAYERCAST_UNROLL for (std::size_t v = 0; v < kCount; ++v) {
-          sums[v] = Loops::load(first + v * kWidth) ^ Loops::load(second + v * kWidth);
-        }
-      }
-      for (; next != output; next += 2) {
-        const auto [first, second] = two_strips(base, next);
-        LAYERCAST_UNROLL for (std::size_t v = 0; v < kCount; ++v) {
-          sums[v] =
-              Isa::add(sums[v], Loops::load(first + v * kWidth), Loops::load(second + v * kWidth));
-        }
-      }
-      const PacketOut to = base + *output;
-      LAYERCAST_UNROLL for (std::size_t v = 0; v < kCount; ++v) {
-        Loops::store(to + v * kWidth, sums[v]);
-      }
-    }
+  LAYERCAST_TARGET static void add_lines(PacketOut base, const Sums& sums) {
+    const auto [program, terms] = sums;
+    for (const Place *next = program.data(), *end = next + program.size(); next != end;)
+      next = add_sum<Isa, kCount>(base, next, terms);
   }
 };
 

@@ -23,10 +23,19 @@ PhoneChannel::PhoneChannel(const PhoneModel& phone, std::uint8_t mode)
 }
 
 // Where modes have traces of their own, they have no chain in common to lean.
-PathMix PathMix::leaning(const PhoneModel& phone, double rarity) {
-  PathMix mix{.rarity = has_mode_traces(*phone.loss) ? 1 : rarity, .is_one_phone = true};
+PathMix PathMix::leaning(const PhoneModel& phone, double rarity,
+                         std::span<const PlacedLayer> asked) {
+  PathMix mix{
+      .rarity = has_mode_traces(*phone.loss) ? 1 : rarity, .is_one_phone = true, .asked = asked};
   mix.phones.fill(phone);
   return mix;
+}
+
+void PathBatch::reset(std::size_t slots) {
+  Lanes all;
+  all.words.fill(~std::uint64_t{0});
+  heard.assign(slots, all);
+  weight.fill(1);
 }
 
 PathSampler::PathSampler(const UsedSlots& slots, const PathMix& mix, std::uint8_t mode)
@@ -39,10 +48,7 @@ PathSampler::PathSampler(const UsedSlots& slots, const PathMix& mix, std::uint8_
 }
 
 void PathSampler::draw(std::uint64_t key, std::uint64_t phones, double later_ms, PathBatch& batch) {
-  Lanes all;
-  all.words.fill(~std::uint64_t{0});
-  batch.heard.assign(slots_, all);
-  batch.weight.fill(1);
+  batch.reset(slots_);
   BatchKeys keys{Random(Stream::kPlanSearch, {key}), phones, later_ms};
   for (const std::unique_ptr<LossKind>& kind : kinds_) kind->draw(keys, batch);
 }

@@ -20,16 +20,21 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "core/base/random.h"
 #include "core/planner/channels/phone_channel.h"
+#include "core/planner/probability/placed_layer.h"
 #include "core/planner/sampling/lanes.h"
 
 namespace layercast::inline planner {
 
 // Each batch is independent of the others, and its weighted mean of anything is unbiased.
 struct PathBatch {
+  // With nothing lost, and weights of 1.
+  void reset(std::size_t slots);
+
   std::vector<Lanes> heard;  // For each slot.
   PerLane<float> weight;
 };
@@ -38,11 +43,16 @@ struct PathBatch {
 struct PathMix {
   // One phone in all lanes. Its paths lean towards losses so heavy that they have about the chance
   // `rarity`, and are weighted back (importance sampling).
-  static PathMix leaning(const PhoneModel& phone, double rarity);
+  static PathMix leaning(const PhoneModel& phone, double rarity,
+                         std::span<const PlacedLayer> asked = {});
 
   std::array<PhoneModel, kLaneWords> phones;  // For each word.
   double rarity = 1;
   bool is_one_phone = false;
+  // Whether no figure rests on them, so that a slot may get the fate of a time near its own.
+  bool only_steers = false;
+  // Unless empty, only these layers' slots are looked at, each in its own mode.
+  std::span<const PlacedLayer> asked;
 };
 
 struct BatchKeys {

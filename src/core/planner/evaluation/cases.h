@@ -35,6 +35,8 @@ struct Cases {
   // Unless 0, the cases are only a part of a run, in which a phone may meet all that is bad in a
   // pass of its trace. The worst start's failure within that part then counts, times this.
   double start_weight = 0;
+  // Whether other plans in the same slots have this key too.
+  bool shares_paths = false;
 };
 
 }  // namespace layercast::inline planner

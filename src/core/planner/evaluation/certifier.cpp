@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <numeric>
 
 #include "core/base/parallel.h"
 #include "core/base/random.h"
@@ -83,6 +82,7 @@ class FailureSum {
         random_(Stream::kPlanCertificate, {cases.key, key, inquiry.steering_picks}) {
     for (const auto& [phone, weight] : phones)
       open_.push_back({{cases, phone, on_traces, rarity_of(inquiry)}, weight});
+    if (fine_ > 0) key_of_looks_ = random_.next();
   }
 
   // With no guess, its first close look has so many rounds.
@@ -120,8 +120,8 @@ class FailureSum {
     Estimate sampled;
   };
 
-  void for_each_phone(const auto& work) {
-    const std::uint64_t key = random_.next();
+  void for_each_phone(const auto& work, std::uint64_t same_key = 0) {
+    const std::uint64_t key = same_key != 0 ? same_key : random_.next();
     in_parallel(open_.size(), threads_for(cases_.slots.size()),
                 [&](std::size_t index) { work(open_[index], key + index); });
   }
@@ -156,9 +156,11 @@ class FailureSum {
       for (std::size_t at = phone; at < picks.size(); at += phones)
         open_[phone].picks.push_back({picks[at].index, picks[at].weight * phones});
     }
-    for_each_phone([&](OpenPhone& part, std::uint64_t key) {
-      part.sampled = part.its.draw(part.picks, rounds, key).estimate();
-    });
+    for_each_phone(
+        [&](OpenPhone& part, std::uint64_t key) {
+          part.sampled = part.its.draw(part.picks, rounds, key).estimate();
+        },
+        key_of_looks_);
     Estimate sum{guess_};
     for (const OpenPhone& part : open_) sum.add(part.sampled, part.weight);
     sum.mean = std::clamp(sum.mean, 0.0, proven_);
@@ -171,6 +173,8 @@ class FailureSum {
   std::size_t most_;
   double fine_;
   Random random_;
+  // Dear paths are kept, so each look begins with those of the last. The margin allows for that.
+  std::uint64_t key_of_looks_ = 0;
   std::vector<OpenPhone> open_;
   double proven_ = 0;
   double guess_ = 0;

@@ -5,7 +5,7 @@
 
 namespace layercast::inline planner {
 
-PathSet crowd_paths(const Scenario& scenario, const UsedSlots& slots, std::size_t draws) {
+PathSet crowd_paths(const Scenario& scenario, const UsedSlots& slots) {
   constexpr std::size_t kMixes = 16;
   std::vector<PathMix> mixes(batches_for(slots, kMixes, 2));
   const auto places_before = [&](std::uint32_t phone) {
@@ -22,7 +22,7 @@ PathSet crowd_paths(const Scenario& scenario, const UsedSlots& slots, std::size_
           std::fmod(place * std::numbers::phi, 1)};
     }
   }
-  return {slots, std::move(mixes), draws, ~std::uint64_t{0}};
+  return {slots, std::move(mixes), 1, ~std::uint64_t{0}};
 }
 
 PathMix across(const LossModel& loss, double coverage, double shift) {

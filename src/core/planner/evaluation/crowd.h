@@ -10,8 +10,8 @@ namespace layercast::inline planner {
 
 // Each word of the paths is one place in the crowd, at even steps through it. So the number of
 // phones changes nothing unless it tips a step from one group to the next. The paths refer to the
-// scenario and the slots. `draws` multiplies them.
-PathSet crowd_paths(const Scenario& scenario, const UsedSlots& slots, std::size_t draws = 1);
+// scenario and the slots.
+PathSet crowd_paths(const Scenario& scenario, const UsedSlots& slots);
 
 // Phones at even steps through the judged ones, `shift` of a step from the best.
 PathMix across(const LossModel& loss, double coverage, double shift);

@@ -20,11 +20,13 @@ bool matters(const LayerResult& result) { return !is_known(result) || *result.ex
 
 }  // namespace
 
-Evaluator::Evaluator(const UsedSlots& slots, const PhoneModel& phone, const Sampling& sampling)
+Evaluator::Evaluator(const UsedSlots& slots, const PhoneModel& phone, const Sampling& sampling,
+                     std::span<const PlacedLayer> asked)
     : slots_(&slots),
       phone_(phone),
       sparse_(sampling.sparse),
-      paths_(slots, {PathMix::leaning(phone, sampling.rarity)}, sampling.batches, sampling.key) {}
+      paths_(slots, {PathMix::leaning(phone, sampling.rarity, asked)}, sampling.batches,
+             sampling.key) {}
 
 std::vector<LayerResult> Evaluator::results(std::span<const PlacedLayer> layers) {
   std::vector<LayerResult> results = exact_results(layers);

@@ -31,7 +31,9 @@ struct Sampling {
 // the phone's model, and serves one thread.
 class Evaluator {
  public:
-  Evaluator(const UsedSlots& slots, const PhoneModel& phone, const Sampling& sampling);
+  // Unless `asked` is empty, it is given no other layers.
+  Evaluator(const UsedSlots& slots, const PhoneModel& phone, const Sampling& sampling,
+            std::span<const PlacedLayer> asked = {});
 
   // The results refer to the layers and to this object's paths.
   std::vector<LayerResult> results(std::span<const PlacedLayer> layers);

@@ -39,7 +39,7 @@ double repeat_of(const Timeline& timeline, const Broadcast& broadcast,
   }
 
   sampling.batches = batches_for(both, sampling.batches, 2);
-  Evaluator evaluator(both, phone, sampling);
+  Evaluator evaluator(both, phone, sampling, twice);
   const std::vector<LayerResult> results = evaluator.results(twice);
   const double one = (Evaluator::odds_of(std::span(results).first(layers.size())).failure +
                       Evaluator::odds_of(std::span(results).last(layers.size())).failure) /
@@ -117,8 +117,8 @@ std::vector<Clump> shared_fade_clumps(const UsedSlots& slots, std::span<const Pl
   std::array<Clump, kSizes + 1> sums{};
   double all = 0;
   PathBatch both{.heard = std::vector<Lanes>(slots.size())};
-  PathBatch no_fade = both;
-  for (Lanes& heard : no_fade.heard) heard.words.fill(~std::uint64_t{0});
+  PathBatch no_fade;
+  no_fade.reset(slots.size());
   for (const PathBatch& batch : shared_paths.in_mode(0)) {
     own_paths.renew();
     const double anyway = share_failing(layers, own_paths, no_fade, 0, both);
@@ -141,8 +141,7 @@ std::vector<Clump> shared_fade_clumps(const UsedSlots& slots, std::span<const Pl
 
 double unevenness_of(const Scenario& scenario, const Broadcast& broadcast, const Group& group) {
   const Precision precision = Precision::for_groups_of(scenario, 4);
-  const Reach all =
-      reach_over(broadcast, group.loss, 0, group.coverage, group.target_layer, precision);
+  const Reach all = judged_reach(broadcast, group, precision);
   const Reach last =
       reach_at(broadcast, {&group.loss, group.coverage}, group.target_layer, precision.sampling);
   const double most = (1 - all.chance.back()) * (all.chance.back() - last.chance.back());
@@ -271,7 +270,7 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
 GroupFailure measure_group_failure(const Scenario& scenario, const PlannedRun& run,
                                    const Group& group, double mean, double worst) {
   constexpr double kLongMemory = 0.01;
-  const std::uint32_t target = group.target_layer;
+
   const std::uint32_t in_plan = scenario.target_in_plan(group);
   const Timeline timeline = run.policy().timeline();
   const bool has_fades =
@@ -289,9 +288,8 @@ GroupFailure measure_group_failure(const Scenario& scenario, const PlannedRun& r
   const double worst_over_mean = mean > kLeastChance ? worst / mean : 1;
   for (const auto& [index, weight] : strata) {
     const Broadcast broadcast = run.broadcast(index, group.stream);
-    const double its_mean = 1 - reach_over(broadcast, group.loss, 0, group.coverage, target,
-                                           Precision::for_groups_of(scenario, 4))
-                                    .chance.back();
+    const double its_mean =
+        1 - judged_reach(broadcast, group, Precision::for_groups_of(scenario, 4)).chance.back();
     const GroupFailure its = measure_group_failure(scenario, timeline, broadcast, group, its_mean,
                                                    std::min(its_mean * worst_over_mean, 1.0));
     const double part = weight * its_mean;

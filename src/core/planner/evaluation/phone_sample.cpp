@@ -36,11 +36,12 @@ double PhoneSample::solve() {
     evaluator.solve(its.layers);
     bound += weight * union_bound(its.layers);
   }
+  if (solved_.size() == 1 && !cases_->shares_paths) asked_ = solved_.front().needed.layers;
   return bound;
 }
 
 Odds PhoneSample::guess(std::uint64_t key) {
-  Evaluator pilot(cases_->slots, phone_, {rarity_, batches_for(cases_->slots, 4, 1), key});
+  Evaluator pilot(cases_->slots, phone_, {rarity_, batches_for(cases_->slots, 4, 1), key}, asked_);
   Odds odds;
   for (std::size_t index = 0; index < solved_.size(); ++index) {
     std::vector<LayerResult> layers = solved_[index].layers;
@@ -63,7 +64,7 @@ PickSample PhoneSample::draw(std::span<const Pick> picks, std::size_t rounds,
   std::vector<double> unseen(rounds);
   const auto take_turn = [&](std::size_t turn) {
     Evaluator evaluator(cases_->slots, phone_,
-                        {rarity_, 1, Random(Stream::kPlanCertificate, {key, turn}).next()});
+                        {rarity_, 1, Random(Stream::kPlanCertificate, {key, turn}).next()}, asked_);
     const std::size_t end = std::min((turn + 1) * kRoundsAtOnce, rounds);
     for (std::size_t round = turn * kRoundsAtOnce; round < end; ++round) {
       evaluator.paths().renew();

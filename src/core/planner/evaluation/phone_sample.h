@@ -61,6 +61,7 @@ class PhoneSample {
   OnTraces on_traces_;
   double rarity_;
   std::vector<KnownCase> solved_;
+  std::span<const PlacedLayer> asked_;
 };
 
 }  // namespace layercast::inline planner

@@ -6,7 +6,6 @@
 #include <numeric>
 
 #include "core/base/parallel.h"
-#include "core/base/random.h"
 #include "core/planner/channels/fresh_phones.h"
 #include "core/planner/probability/chance.h"
 
@@ -158,7 +157,11 @@ Reach over_phases(const UsedSlots& slots, const ReachOfPhone& reach_of, const Ph
 // It refers to the broadcast.
 ReachOfPhone reach_in(const Broadcast& broadcast, std::uint32_t top) {
   return [&broadcast, top](const PhoneModel& phone, const Sampling& sampling) {
-    Evaluator evaluator(broadcast.slots, phone, sampling);
+    // Headers come in any slot.
+    const std::size_t asked = !broadcast.headers.empty() ? 0
+                              : broadcast.are_renditions ? broadcast.layers.size()
+                                                         : top;
+    Evaluator evaluator(broadcast.slots, phone, sampling, std::span(broadcast.layers).first(asked));
     return reach_by(evaluator, broadcast, phone, top);
   };
 }

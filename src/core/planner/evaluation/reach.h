@@ -87,6 +87,11 @@ Reach reach_at(const Broadcast& broadcast, const PhoneModel& phone, std::uint32_
 Reach reach_over(const Broadcast& broadcast, const LossModel& loss, double from, double to,
                  std::uint32_t top, const Precision& precision);
 
+// Of a group's judged phones, up to its target.
+inline Reach judged_reach(const Broadcast& broadcast, const Group& group,
+                          const Precision& precision) {
+  return reach_over(broadcast, group.loss, 0, group.coverage, group.target_layer, precision);
+}
 // The same for whatever is sent in these slots. Several threads may ask for phones at once.
 using ReachOfPhone = std::function<Reach(const PhoneModel&, const Sampling&)>;
 Reach reach_over(const UsedSlots& slots, const ReachOfPhone& reach_of, const LossModel& loss,

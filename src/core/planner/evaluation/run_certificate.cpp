@@ -37,6 +37,9 @@ class PlacedRun {
     const std::vector<double> lost = lost_anyway(promise);
     Cases cases = cases_of(promise, lost);
     put_in_order(cases, claim);
+    cases.shares_paths =
+        claim.shared_key != 0 && PhoneChannel(promise.phones.front().phone, 0).sampled;
+    if (cases.shares_paths) cases.key = claim.shared_key + promise.group;
     double known = 0;
     for (std::size_t index = 0; index < lost.size(); ++index)
       known += run_.classes()[index].share * lost[index];

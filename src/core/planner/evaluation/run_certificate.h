@@ -23,6 +23,9 @@ struct Claim {
   // In a part of a run: whether to find how often the worst start in a trace fails in just that
   // part, in place of what the plan is held to.
   bool is_within_part = false;
+  // Plans that were all made before any is certified may meet the same paths, if those are dear.
+  // They follow from this key, unless it is 0.
+  std::uint64_t shared_key = 0;
 };
 
 // For each claim, with corruption and shed targets.

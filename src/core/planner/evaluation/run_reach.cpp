@@ -69,76 +69,60 @@ class Mix {
 // What a phone that loses nothing plays.
 double bytes_sent(const PlannedRun& run, std::size_t index, const Ladder& ladder) {
   const Split& split = run.split(index);
+  const LayerSizes& sizes = run.policy().problem().video_in(run.classes()[index].sizes);
   double bytes = 0;
   for (std::size_t layer = ladder.first; layer < ladder.end && split.sent[layer]; ++layer) {
-    if (split.packets[layer] > 0)
-      bytes = (ladder.renditions ? 0 : bytes) + run.classes()[index].sizes[layer];
+    if (split.packets[layer] > 0) bytes = (ladder.renditions ? 0 : bytes) + sizes[layer];
   }
   return bytes;
 }
 
 }  // namespace
 
-RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks, const Group& group,
-                      double coverage, std::uint32_t target) {
-  const LossModel& loss = group.loss;
+double sample_bytes(const PlannedRun& run, std::span<const PlacedPick> picks, const Group& group,
+                    double coverage) {
   const Ladder ladder = run.policy().problem().ladders()[group.stream];
-  const bool are_apart = ladder.renditions;
-  const std::size_t end = ladder.in_plan(target);
   // What is sent is known, so only what is lost of that is sampled.
-  RunReach reach{1 - run.shed_share(end)};
+  double bytes = 0;
   for (std::size_t index = 0; index < run.classes().size(); ++index)
-    reach.bytes += run.classes()[index].share * bytes_sent(run, index, ladder);
+    bytes += run.classes()[index].share * bytes_sent(run, index, ladder);
 
-  const auto take = [&](Mix& mix, const PlacedPick& pick, std::size_t key, double weight,
-                        RunReach& lost) {
-    const auto fail = [&](const PlacedLayer& layer, PerLane<float>& fails) {
-      add_failures(mix.paths(key, layer.allocation.mode), layer, fails, SparseOdds::kLikely);
-      const auto spoiled = static_cast<float>(chance_spoiled(loss, {&layer, 1}));
-      for (float& failure : fails) failure += spoiled * (1 - failure);
-    };
-    const LayerSizes& sizes = run.classes()[pick.index].sizes;
+  const auto lost_in = [&](Mix& mix, const PlacedPick& pick, std::size_t key) {
+    const LayerSizes& sizes = run.policy().problem().video_in(run.classes()[pick.index].sizes);
     PerLane<float> fails{};
     PerLane<float> played{};
-    PerLane<float> off_target{};
     for (std::size_t layer = ladder.first; layer < ladder.end && run.split(pick.index).sent[layer];
          ++layer) {
-      if (are_apart) fails = {};
-      fail(pick.segment->layers[layer], fails);
+      const PlacedLayer& placed = pick.segment->layers[layer];
+      if (ladder.renditions) fails = {};
+      add_failures(mix.paths(key, placed.allocation.mode), placed, fails, SparseOdds::kLikely);
+      const auto spoiled = static_cast<float>(chance_spoiled(group.loss, {&placed, 1}));
+      for (float& failure : fails) failure += spoiled * (1 - failure);
       for (std::size_t path = 0; path < kLanes; ++path)
-        played[path] += (1 - fails[path]) * (sizes[layer] - (are_apart ? played[path] : 0));
-      if (are_apart && layer >= end)
-        std::ranges::transform(off_target, fails, off_target.begin(), std::multiplies());
-      if (layer + 1 != end) continue;
-      off_target = fails;
-      const std::span<const PlacedLayer> needed = pick.segment->needed_in(ladder.first, end, loss);
-      if (!are_apart && needed.data() != &pick.segment->layers[ladder.first])
-        fail(needed.front(), off_target);
+        played[path] += (1 - fails[path]) * (sizes[layer] - (ladder.renditions ? played[path] : 0));
     }
-    lost.on_target += weight * mix.sum_of(off_target);
-    lost.bytes += weight * (bytes_sent(run, pick.index, ladder) * mix.share() - mix.sum_of(played));
+    return bytes_sent(run, pick.index, ladder) * mix.share() - mix.sum_of(played);
   };
 
   // The mixes take the picks in turn. Where there are many, several meet the same pick.
   constexpr std::size_t kFewestPicks = 8;
-  const std::vector<WeightedPhone> seats = seats_of(loss, coverage, picks.size() < 128 ? 16 : 32);
+  const std::vector<WeightedPhone> seats =
+      seats_of(group.loss, coverage, picks.size() < 128 ? 16 : 32);
   const std::size_t mixes = seats.size() / kLaneWords;
   const std::size_t stride = std::clamp<std::size_t>(picks.size() / kFewestPicks, 1, mixes);
   double all = 0;
   for (const PlacedPick& pick : picks) all += pick.weight;
-  std::vector<RunReach> lost(mixes);
+  std::vector<double> lost(mixes);
   in_parallel(mixes, threads_for(run.block().size()), [&](std::size_t first) {
     Mix mix(run.block().slots, seats, first);
     double met = 0;
     for (std::size_t number = first % stride; number < picks.size(); number += stride)
       met += picks[number].weight;
     for (std::size_t number = first % stride; number < picks.size(); number += stride)
-      take(mix, picks[number], number + first / stride * picks.size(),
-           picks[number].weight * all / met, lost[first]);
+      lost[first] += picks[number].weight * all / met *
+                     lost_in(mix, picks[number], number + first / stride * picks.size());
   });
-  for (const RunReach& its : lost)
-    reach = {reach.on_target - its.on_target, reach.bytes - its.bytes};
-  return {std::clamp(reach.on_target, 0.0, 1.0), std::max(reach.bytes, 0.0)};
+  return std::max(std::accumulate(lost.begin(), lost.end(), bytes, std::minus()), 0.0);
 }
 
 double sample_kbps(const Scenario& scenario, const PlannedRun& run, std::size_t picks) {
@@ -147,7 +131,7 @@ double sample_kbps(const Scenario& scenario, const PlannedRun& run, std::size_t 
   std::vector<double> bytes(scenario.groups.size());
   in_parallel(bytes.size(), threads_for(run.block().size()), [&](std::size_t index) {
     const Group& group = scenario.groups[index];
-    bytes[index] = mean_phones(scenario, group) * sample_reach(run, placed, group, 1, 0).bytes;
+    bytes[index] = mean_phones(scenario, group) * sample_bytes(run, placed, group, 1);
   });
   return std::accumulate(bytes.begin(), bytes.end(), 0.0) / scenario.phones() * 8 /
          scenario.segment_ms;

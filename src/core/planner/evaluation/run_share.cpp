@@ -243,13 +243,14 @@ double share_on_target(const PlannedRun& run, std::span<const SizeClass> met, co
                     .chance.back();
 }
 
-bool reaches_promise(const Scenario& scenario, const PlannedRun& run,
-                     std::span<const SizeClass> met, const Group& group) {
+bool reaches(double share, const Scenario& scenario, const PlannedRun& run,
+             std::span<const SizeClass> met, const Group& group) {
   if (group.target_layer == 0) return true;
 
   Precision precision = Precision::for_groups_of(scenario, 4);
-  precision.decides = scenario.promise;
-  return share_on_target(run, met, group, precision) >= scenario.promise;
+  precision.decides = share;
+
+  return share_on_target(run, met, group, precision) >= share;
 }
 
 }  // namespace layercast::inline planner

@@ -22,8 +22,8 @@ namespace layercast::inline planner {
 double share_on_target(const PlannedRun& run, std::span<const SizeClass> met, const Group& group,
                        const Precision& precision);
 
-// Whether the share is at least the scenario's promise.
-bool reaches_promise(const Scenario& scenario, const PlannedRun& run,
-                     std::span<const SizeClass> met, const Group& group);
+// Whether it is at least `share`.
+bool reaches(double share, const Scenario& scenario, const PlannedRun& run,
+             std::span<const SizeClass> met, const Group& group);
 
 }  // namespace layercast::inline planner

@@ -22,6 +22,7 @@ double decode_time(Scenario scenario, const PlannedRun& run) {
 
 // Whether its smallest budget is that of this mode alone. See first_policy().
 bool sends_promises_in(Planner::Memory& memory, std::uint8_t mode) {
+  if (memory.given().modes.size() == 1 && !memory.given().video.capped) return true;
   const std::vector<std::uint8_t>& bearers = memory.settled().coding.modes;
   for (std::size_t layer = 0; layer < bearers.size(); ++layer) {
     if (memory.problem().is_promised(layer) && bearers[layer] != mode) return false;
@@ -49,7 +50,8 @@ std::optional<CheaperDecoding> cheaper_decoding(const Planner& planner,
   const double now = decode_time(scenario, memory.run());
   Policy fastest = memory.policy().at_budget(
       std::min<std::uint32_t>(kMostMore * scenario.budget, scenario.most_slots()));
-  fastest.codes = {{.shuffled = ~0ULL}};
+  fastest.codes = {};
+  fastest.codes.usual.fill(kLightestGrade);
   if (now < kMuchFaster * decode_time(scenario, PlannedRun(fastest, fastest.classes())))
     return std::nullopt;
   for (const double more : {1.005, kMostMore}) {
@@ -94,15 +96,9 @@ std::vector<NamedRadio> budgets_if_named(const Planner& planner, const Assessmen
     for (Planner::Memory* part : planner.memories()) {
       Scenario scenario = part->assumed();
       scenario.coding.modes = planner.given().coding.modes;
-      scenario.coding.bearers = Bearers::kFree;
+
       for (Group& group : scenario.groups) change(group.loss);
-      const Problem problem(scenario);
-      const SmallestBudget found = smallest_budgets(problem, {.fixed = part->fixed_spread(),
-                                                              .sheds_peaks = scenario.shed_peaks,
-                                                              .only_estimates = true})
-                                       .front();
-      slots = larger_budget(slots,
-                            found.is_estimate ? std::optional(found.policy.budget) : std::nullopt);
+      slots = larger_budget(slots, estimated_slots(scenario, part->fixed_spread()));
     }
     return slots;
   };

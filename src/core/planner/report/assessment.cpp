@@ -46,6 +46,7 @@ std::optional<AirRate> min_budget_rate(Planner::Memory& memory) {
   const SmallestBudget& least = found.budgets.least();
   if (memory.given().modes.size() < 2 || least.slots() != found.min_slots())
     return air_rate(*found.leanest->run);
+
   return air_rate(
       *best_bitrate(least, found.peak_slots(), memory.fixed_spread(), least.policy.budget)->run);
 }
@@ -114,7 +115,7 @@ std::optional<std::uint32_t> slots_without_margin(const Planner& planner) {
 
 SegmentView view_of(const Planner& planner, std::uint32_t segment) {
   const Scenario scenario = as_assumed(planner.scenario());
-  SegmentView view{segment, planner.memory_for(segment).allocation(layer_sizes(scenario, segment))};
+  SegmentView view{segment, planner.memory_for(segment).allocation(coded_sizes(scenario, segment))};
   for (const DecodeCost& cost : decode_costs(scenario, view.allocation))
     view.mean_multiply_adds.push_back(cost.multiply_adds);
   return view;

@@ -40,7 +40,8 @@ struct Contest {
   Scenario with_streams(double factor) const {
     Scenario changed = scenario;
     // No rival is held to a limit of this program.
-    changed.video = {.streams = {}, .most_layer_packets = kMaxBudget};
+    changed.video = {
+        .streams = {}, .chunk_ms = scenario.video.chunk_ms, .most_layer_packets = kMaxBudget};
     for (const VideoStream& stream : scenario.video.streams)
       changed.video.streams.push_back({.first = stream.first});
     for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
@@ -175,6 +176,8 @@ Comparison block_fec(const Contest& contest) {
   Contest framed = contest;
   framed.scenario.coding = {.scheme = Scheme::kSystematic, .bearers = Bearers::kFixed};
   framed.scenario.spread_ms = 0;
+  framed.scenario.video.chunk_ms = 0;
+  framed.scenario.early_slots.reset();
   framed.fixed = {.ms = 0};
   return stream_row(framed, true);
 }
@@ -213,39 +216,11 @@ Comparison equal_overhead(const Contest& contest) {
   return contest.row("equal-overhead", ways.back().slots(), contest.taken(ways).policy, 1);
 }
 
-// With the spare slots spent on bitrate. As a best effort does, it sheds peaks where it must.
-Comparison richest_row(const Contest& contest, const std::string& name, const Scenario& sent,
-                       const std::vector<SmallestBudget>& ways, double credit) {
-  const std::uint32_t budget = contest.scenario.budget;
-  const SmallestBudget& taken = contest.taken(ways);
-  if (lacks_bearers(sent) && taken.fits(budget))
-    return contest.row(name, ways.back().slots(), Planner(sent).memory().policy(), credit);
-  const Policy lean = taken.fits(budget) ? taken.policy : taken.policy.shedding();
-  Policy richest = for_bitrate(lean.at_budget(budget));
-  const bool has_room = taken.certified && settle_prices(richest).ratio <= 1;
-  const std::optional<CertifiedRun> rich =
-      has_room ? certified(calibrated(richest), Effort::kUsual) : std::nullopt;
-  return contest.row(name, ways.back().slots(), rich ? rich->policy() : lean, credit);
-}
-
-Comparison simulcast(const Contest& contest) {
-  constexpr double kMostOverhead = 10;
-  const auto streams_at = [&](double factor) {
-    Scenario changed = contest.with_streams(factor);
-    for (VideoStream& stream : changed.video.streams) stream.renditions = true;
-    return changed;
-  };
-  const Scenario streams = streams_at(1 / (1 + contest.overhead));
-  const Problem problem(streams);
-  const std::vector<SmallestBudget> ways =
-      smallest_budgets(problem, {contest.fixed, streams.shed_peaks});
-  Comparison row = richest_row(contest, "simulcast", streams, ways, 1 + contest.overhead);
-  if (!row.min_budget || !contest.layered.slots()) return row;
-  const double least = 1 / (1 + kMostOverhead);
-  const double factor =
-      largest_factor(ways.back().policy, *contest.layered.slots(), least, 1, streams_at);
-  if (factor > least) row.wins_at_overhead = 1 / factor - 1;
-  return row;
+// For each layer, a whole video that looks as good, if that takes `factor` times its bytes.
+Scenario as_renditions(const Contest& contest, double factor) {
+  Scenario changed = contest.with_streams(factor);
+  for (VideoStream& stream : changed.video.streams) stream.renditions = true;
+  return changed;
 }
 
 // Layers that look as good as the renditions, if that takes `factor` times their bytes.
@@ -262,24 +237,44 @@ Scenario as_layers(const Contest& contest, double factor) {
   return changed;
 }
 
-Comparison layers_for_renditions(const Contest& contest) {
-  constexpr double kMostFactor = 4;
-  const double factor = 1 + contest.scenario.video.layering_overhead;
-  const Scenario layers = as_layers(contest, factor);
-  const Problem problem(layers);
-  const std::vector<SmallestBudget> ways =
-      smallest_budgets(problem, {contest.fixed, layers.shed_peaks});
-  Comparison row = richest_row(contest, "layered", layers, ways, 1 / factor);
-  if (!row.min_budget || !contest.layered.slots()) return row;
-  const double most = largest_factor(ways.back().policy, *contest.layered.slots(), 1, kMostFactor,
-                                     [&](double tried) { return as_layers(contest, tried); });
-  if (most < kMostFactor) row.wins_at_overhead = most - 1;
-  return row;
+// With the spare slots spent on bitrate. As a best effort does, it sheds peaks where it must.
+Policy richest_policy(const SmallestBudget& taken, std::uint32_t budget) {
+  const Policy lean = taken.fits(budget) ? taken.policy : taken.policy.shedding();
+  Policy richest = for_bitrate(lean.at_budget(budget));
+  const bool has_room = taken.certified && settle_prices(richest).ratio <= 1;
+  const std::optional<CertifiedRun> rich =
+      has_room ? certified(calibrated(richest), Effort::kUsual) : std::nullopt;
+  return rich ? rich->policy() : lean;
 }
 
+// Simulcast for layers, and layers for renditions.
 Comparison other_encoding(const Contest& contest) {
-  return contest.scenario.video.has_only_renditions() ? layers_for_renditions(contest)
-                                                      : simulcast(contest);
+  const bool is_layered = contest.scenario.video.has_only_renditions();
+  const auto encoded = [&](double factor) {
+    return (is_layered ? as_layers : as_renditions)(contest, factor);
+  };
+  const double dearer = 1 + contest.scenario.video.layering_overhead;
+  const Scenario sent = encoded(is_layered ? dearer : 1 / dearer);
+  const Problem problem(sent);
+  const std::vector<SmallestBudget> ways =
+      smallest_budgets(problem, {contest.fixed, sent.shed_peaks});
+  const SmallestBudget& taken = contest.taken(ways);
+  const auto row_of = [&](const Policy& policy) {
+    return contest.row(is_layered ? "layered" : "simulcast", ways.back().slots(), policy,
+                       is_layered ? 1 / dearer : dearer);
+  };
+  Comparison row = lacks_bearers(sent) && taken.fits(sent.budget)
+                       ? row_of(Planner(sent).memory().policy())
+                       : row_of(richest_policy(taken, sent.budget));
+  if (!row.min_budget || !contest.layered.slots()) return row;
+
+  // Overheads are tried up to 3 for layers, and up to 10 against them.
+  const auto [least, most] = is_layered ? std::pair(1.0, 4.0) : std::pair(1.0 / 11, 1.0);
+  const double factor =
+      largest_factor(ways.back().policy, *contest.layered.slots(), least, most, encoded);
+  if (is_layered ? factor < most : factor > least)
+    row.wins_at_overhead = (is_layered ? factor : 1 / factor) - 1;
+  return row;
 }
 
 Comparison planned(const std::string& name, const Planner& planner) {

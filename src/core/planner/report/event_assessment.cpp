@@ -8,21 +8,14 @@
 namespace layercast::inline planner {
 namespace {
 
-// Of the run's segments, in the order of the parts.
-std::vector<double> shares_of(const Planner& planner) {
+// In the order of the parts: of the run's segments, or of all that a group's phones and visitors
+// spend there.
+std::vector<double> shares_of(const Planner& planner, const Group* group = nullptr) {
   std::vector<double> shares{1};
   for (const EventPlan& plan : planner.event_plans()) {
-    shares.push_back(static_cast<double>(plan.segments.count()) / planner.given().segments);
-    shares.front() = std::max(shares.front() - shares.back(), 0.0);
-  }
-  return shares;
-}
-
-// Likewise, of all that a group's phones and visitors spend there.
-std::vector<double> shares_of(const Planner& planner, const Group& group) {
-  std::vector<double> shares{1};
-  for (const EventPlan& plan : planner.event_plans()) {
-    shares.push_back(share_of_outcomes(planner.given(), group, plan.segments));
+    shares.push_back(group != nullptr
+                         ? share_of_outcomes(planner.given(), *group, plan.segments)
+                         : static_cast<double>(plan.segments.count()) / planner.given().segments);
     shares.front() = std::max(shares.front() - shares.back(), 0.0);
   }
   return shares;
@@ -100,7 +93,7 @@ Prediction mixed(const Planner& planner, std::span<const Prediction> parts, bool
   for (const Prediction& part : parts) whole.risk = std::max(whole.risk, part.risk);
   for (std::size_t index = 0; index < whole.groups.size(); ++index) {
     GroupPrediction& group = whole.groups[index];
-    const std::vector<double> shares = shares_of(planner, scenario.groups[index]);
+    const std::vector<double> shares = shares_of(planner, &scenario.groups[index]);
     const auto worst_by = [&](const std::vector<double>& weights) {
       double success = 1;
       for (std::size_t part = 0; part < parts.size(); ++part) {

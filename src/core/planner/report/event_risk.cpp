@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "core/planner/evaluation/crowd.h"
 #include "core/planner/evaluation/group_failure.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/scenario/moves.h"

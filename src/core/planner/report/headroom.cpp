@@ -1,7 +1,6 @@
 #include "core/planner/report/headroom.h"
 
 #include <algorithm>
-#include <functional>
 #include <memory>
 #include <numeric>
 #include <set>
@@ -17,27 +16,19 @@
 namespace layercast::inline planner {
 namespace {
 
-bool is_one_of_many(const Scenario& scenario) {
-  return Precision::for_groups_of(scenario, 8).sampling.batches < 4;
-}
-
 // The layers' exact failures mostly decide it without any path.
 bool keeps_promise(const Scenario& scenario, const Broadcast& broadcast, const Group& group) {
   const LossModel& model = group.loss;
   const std::span<const PlacedLayer> needed = broadcast.needed_for(group.target_layer, model);
   const double wanted = scenario.promise;
-  const auto precision_for = [&](std::size_t batches) {
-    Precision precision = Precision::for_groups_of(scenario, batches);
-    precision.decides = wanted;
-    return precision;
-  };
+  Precision precision = Precision::for_groups_of(scenario, 4);
+  precision.decides = wanted;
+
   const std::vector<WeightedPhone> phones = kinds_of_phone(model, 0, group.coverage);
   // Any higher rendition meets the target too.
-  if (phones.empty() || broadcast.are_renditions) {
-    return reach_over(broadcast, model, 0, group.coverage, group.target_layer, precision_for(4))
-               .chance.back() >= wanted;
-  }
-  Sampling sampling = precision_for(8).sampling;
+  if (phones.empty() || broadcast.are_renditions)
+    return judged_reach(broadcast, group, precision).chance.back() >= wanted;
+  Sampling sampling = Precision::for_groups_of(scenario, 8).sampling;
   const double spoiled = chance_spoiled(model, needed);
   const auto is_rare = [&](double failure) { return either(failure, spoiled) <= 1 - wanted; };
   sampling.batches =
@@ -59,7 +50,7 @@ bool keeps_promise(const Scenario& scenario, const Broadcast& broadcast, const G
   };
   for (std::size_t index = 0; index < phones.size() && is_rare(sum(least)) && !is_rare(sum(most));
        ++index) {
-    Evaluator evaluator(broadcast.slots, phones[index].phone, sampling);
+    Evaluator evaluator(broadcast.slots, phones[index].phone, sampling, needed);
     evaluator.sample(results[index]);
     least[index] = most[index] = phones[index].weight * Evaluator::odds_of(results[index]).failure;
   }
@@ -107,8 +98,9 @@ class HeadroomSearch {
     const RadioLink& radio = *group_.loss.radio;
     const auto keeps = [&](std::int64_t fall) {
       LossModel changed = group_.loss;
-      for (double& threshold : changed.radio.emplace(radio).thresholds_db)
-        threshold += static_cast<double>(fall) / kStepsInDb;
+      SeatMap seats = *radio.seats;
+      for (double& sinr_db : seats.sinr_db) sinr_db -= static_cast<double>(fall) / kStepsInDb;
+      changed.radio.emplace(radio).seats = std::make_shared<const SeatMap>(std::move(seats));
       return keeps_promise(changed);
     };
     const std::int64_t steps =
@@ -128,7 +120,9 @@ class HeadroomSearch {
         [&] { return edge_near(1, kShortest, kLongestFadesTried, halvings(), keeps); });
   }
 
-  int halvings() const { return is_one_of_many(scenario_) ? 3 : 6; }
+  int halvings() const {
+    return Precision::for_groups_of(scenario_, 8).sampling.batches < 4 ? 3 : 6;
+  }
 
   bool keeps_on(const LossModel& model) const {
     Group changed = group_;
@@ -207,8 +201,8 @@ PromiseCheck promise_check(const Planner& planner) {
   }
   return [&scenario, &run,
           attendance = attendance_in(scenario, scenario.planned_segments())](const Group& group) {
-    return reaches_promise(scenario, run, run.policy().problem().classes_met_by(attendance, group),
-                           group);
+    return reaches(scenario.promise, scenario, run,
+                   run.policy().problem().classes_met_by(attendance, group), group);
   };
 }
 

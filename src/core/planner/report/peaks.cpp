@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 
 #include "core/planner/evaluation/run_share.h"
 #include "core/planner/run/bisection.h"
@@ -21,83 +20,58 @@ std::uint64_t Shedding::longest() const {
   return stretches.empty() ? 0 : std::ranges::max(stretches, {}, &Range::size).size();
 }
 
-static Peaks peaks_without_events(const Planner& planner) {
+Peaks peaks_of(const Planner& planner) {
   const Scenario& scenario = planner.scenario();
-  const Decision& decision = planner.memory().decision();
-  const PlannedRun& run = planner.memory().run();
-  const Tables& tables = *decision.policy.tables;
-  Peaks peaks{
-      decision.min_budget, decision.peak_budget, {}, std::vector<Shedding>(scenario.groups.size())};
-  if (decision.policy.guard < 1 && !decision.policy.terms.empty())
-    peaks.guard =
-        decision.policy.each_segment ? std::ranges::max(tables.allowed()) : decision.policy.guard;
+  Peaks peaks{0, 0, {}, std::vector<Shedding>(scenario.groups.size())};
+  if (const Policy& policy = planner.memory().policy(); policy.guard < 1 && !policy.terms.empty())
+    peaks.guard = policy.each_segment ? std::ranges::max(policy.tables->allowed()) : policy.guard;
+  for (Planner::Memory* memory : planner.memories()) {
+    peaks.min_budget = larger_budget(peaks.min_budget, memory->decision().min_budget);
+    peaks.peak_budget = larger_budget(peaks.peak_budget, memory->decision().peak_budget);
+  }
 
-  std::map<LayerSizes, const Split*> splits;
-  for (std::size_t index = 0; index < run.classes().size(); ++index)
-    splits[run.classes()[index].sizes] = &run.split(index);
-  const double most = std::max(tables.need(tables.strata().front().sizes), 1.0);
-  const double scale = decision.peak_budget ? *decision.peak_budget / most : 1;
-  peaks.needs.resize(scenario.segments);
-  const RangeSet planned = scenario.planned_segments();
-  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
-    if (!planned.contains(segment)) continue;
-    const LayerSizes sizes = layer_sizes(scenario, segment);
-    peaks.needs[segment] = std::lround(scale * tables.need(sizes));
-    const Split& split = *splits.at(sizes);
+  for (std::uint32_t segment = 0; const Split* split : planner.splits()) {
+    const Decision& decision = planner.memory_for(segment).decision();
+    const Tables& tables = *decision.policy.tables;
+    const double most = std::max(tables.need(tables.strata().front().sizes), 1.0);
+    const double scale = decision.peak_budget ? *decision.peak_budget / most : 1;
+    peaks.needs.push_back(std::lround(scale * tables.need(coded_sizes(scenario, segment))));
     for (std::size_t group = 0; group < peaks.shed.size(); ++group) {
       std::vector<Range>& stretches = peaks.shed[group].stretches;
-      if (split.sends(scenario.target_in_plan(scenario.groups[group]))) continue;
+      if (split->sends(scenario.target_in_plan(scenario.groups[group]))) continue;
       if (stretches.empty() || stretches.back().end != segment)
         stretches.push_back({segment, segment});
       ++stretches.back().end;
     }
-  }
-  return peaks;
-}
-
-Peaks peaks_of(const Planner& planner) {
-  const auto segments_of = [](const Shedding& shed) {
-    RangeSet segments;
-    for (const Range stretch : shed.stretches) segments.add(stretch);
-    return segments;
-  };
-  Peaks peaks = peaks_without_events(planner);
-  for (const EventPlan& plan : planner.event_plans()) {
-    const Peaks its = peaks_without_events(*plan.planner);
-    peaks.min_budget = larger_budget(peaks.min_budget, its.min_budget);
-    peaks.peak_budget = larger_budget(peaks.peak_budget, its.peak_budget);
-    for (const std::uint32_t segment : plan.numbers()) peaks.needs[segment] = its.needs[segment];
-    for (std::size_t group = 0; group < peaks.shed.size(); ++group) {
-      RangeSet shed = segments_of(peaks.shed[group]).without(plan.segments);
-      shed.add(segments_of(its.shed[group]));
-      peaks.shed[group].stretches.assign(shed.ranges().begin(), shed.ranges().end());
-    }
+    ++segment;
   }
   return peaks;
 }
 
 std::optional<double> video_headroom(const Planner& planner) {
+  // No layer can outgrow its room.
+  if (planner.scenario().video.comes_in_chunks()) return std::nullopt;
   constexpr int kHalvings = 6;
   const Scenario& scenario = planner.scenario();
   const Policy& policy = planner.memory().policy();
   if (policy.problem().promises().empty()) return std::nullopt;
   // The group that fell last is tried first.
-  std::vector<Group> groups;
-  for (const Group& group : scenario.groups) {
-    for (const LossModel& loss : under_each_profile(group.loss))
-      groups.emplace_back(group).loss = loss;
-  }
   const Attendance attendance = attendance_in(scenario, scenario.planned_segments());
+  std::vector<std::pair<Group, std::vector<SizeClass>>> groups;
+  for (const Group& group : scenario.groups) {
+    const auto met = policy.tables->strata_of(policy.problem().classes_met_by(attendance, group));
+    for (const LossModel& loss : under_each_profile(group.loss))
+      groups.emplace_back(group, met).first.loss = loss;
+  }
   const auto keeps_promises = [&](double factor) {
-    std::vector<SizeClass> grown(policy.classes().begin(), policy.classes().end());
+    std::vector<SizeClass> grown(policy.strata().begin(), policy.strata().end());
     for (SizeClass& each : grown) {
       for (std::uint32_t& bytes : each.sizes)
         bytes = static_cast<std::uint32_t>(std::ceil(bytes * factor));
     }
     const PlannedRun run(policy, grown);
-    const auto fallen = std::ranges::find_if(groups, [&](const Group& group) {
-      return !reaches_promise(scenario, run, policy.problem().classes_met_by(attendance, group),
-                              group);
+    const auto fallen = std::ranges::find_if(groups, [&](const auto& group) {
+      return !reaches(scenario.promise, scenario, run, group.second, group.first);
     });
     if (fallen != groups.end()) std::iter_swap(groups.begin(), fallen);
     return fallen == groups.end();

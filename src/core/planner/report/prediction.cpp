@@ -43,7 +43,7 @@ class MetRun {
     const std::vector<PlacedPick> picks =
         run().placed_picks(picks_for_each_group(scenario_, run(), kPicks));
     const auto kbps_up_to = [&](double coverage) {
-      return sample_reach(run(), picks, group_, coverage, 0).bytes * 8 / scenario_.segment_ms;
+      return sample_bytes(run(), picks, group_, coverage) * 8 / scenario_.segment_ms;
     };
     const double kbps = kbps_up_to(1);
     return {.mean_success = success(),
@@ -64,7 +64,7 @@ class MetRun {
     const std::uint32_t top = scenario_.ladder_of(group_).layers();
     const Reach all = steady_reach(1, top);
     const Reach judged = group_.coverage < 1 ? steady_reach(group_.coverage, top) : all;
-    const LayerSizes& sizes = whole_.classes().front().sizes;
+    const LayerSizes& sizes = whole_.policy().problem().video_in(whole_.classes().front().sizes);
     return {.mean_success = judged.chance[group_.target_layer],
             .mean_certainty = judged.certainty[group_.target_layer],
             .judged_kbps = judged.mean_kbps(scenario_, group_, sizes),
@@ -157,9 +157,7 @@ double success_in_segment(const Scenario& scenario, const Group& group,
   if (group.target_layer == 0) return 1;
   if (std::ranges::none_of(allocation.layers, &LayerAllocation::packets)) return 0;
   const Broadcast broadcast(scenario.timeline(), allocation, scenario.ladder_of(group));
-  const Reach reach = reach_over(broadcast, group.loss, 0, group.coverage, group.target_layer,
-                                 Precision::for_groups_of(scenario, kBatches));
-  return reach.chance.back();
+  return judged_reach(broadcast, group, Precision::for_groups_of(scenario, kBatches)).chance.back();
 }
 
 std::vector<GroupPrediction> predict_worst_phones(const Scenario& scenario, const PlannedRun& run,

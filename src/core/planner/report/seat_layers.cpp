@@ -1,7 +1,6 @@
 #include "core/planner/report/seat_layers.h"
 
 #include <algorithm>
-#include <memory>
 
 #include "core/base/parallel.h"
 #include "core/planner/channels/variations.h"

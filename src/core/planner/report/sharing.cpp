@@ -1,7 +1,6 @@
 #include "core/planner/report/sharing.h"
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
 #include "core/base/parallel.h"
@@ -43,26 +42,6 @@ Scenario with_only(const Scenario& scenario, std::size_t stream) {
   return alone;
 }
 
-void add_shares(const Planner& planner, Sharing& sharing) {
-  const Scenario& scenario = planner.scenario();
-  std::map<std::pair<const Planner::Memory*, LayerSizes>, const Packets*> sent;
-  for (Planner::Memory* memory : planner.memories()) {
-    const PlannedRun& run = memory->run();
-    for (std::size_t index = 0; index < run.classes().size(); ++index)
-      sent[{memory, run.classes()[index].sizes}] = &run.split(index).packets;
-  }
-  double all = 0;
-  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
-    const Packets& packets =
-        *sent.at({&planner.memory_for(segment), layer_sizes(scenario, segment)});
-    for (std::size_t layer = 0; layer < packets.size(); ++layer) {
-      sharing.streams[scenario.video.stream_of(layer)].share += packets[layer];
-      all += packets[layer];
-    }
-  }
-  for (StreamAir& stream : sharing.streams) stream.share /= std::max(all, 1.0);
-}
-
 }  // namespace
 
 std::optional<std::uint32_t> Sharing::separate_budgets() const {
@@ -84,7 +63,14 @@ std::optional<Sharing> sharing_of(const Planner& planner) {
   const Scenario scenario = as_assumed(planner.given());
   if (scenario.video.streams.size() == 1) return std::nullopt;
   Sharing sharing{std::vector<StreamAir>(scenario.video.streams.size())};
-  add_shares(planner, sharing);
+  double all = 0;
+  for (const Split* split : planner.splits()) {
+    for (std::size_t layer = 0; const std::uint32_t packets : split->packets) {
+      sharing.streams[scenario.video.stream_of(layer++)].share += packets;
+      all += packets;
+    }
+  }
+  for (StreamAir& stream : sharing.streams) stream.share /= std::max(all, 1.0);
   in_parallel(sharing.streams.size(), threads_for(scenario.budget), [&](std::size_t stream) {
     sharing.streams[stream].min_budget_alone =
         scenario.audience_of(stream) > 0 ? min_budget(with_only(scenario, stream)) : 0;

@@ -60,15 +60,15 @@ Claims binding_claims(const Tables& tables, bool tight) {
   return claims;
 }
 
-Claims all_claims(const Tables& tables) {
+Claims all_claims(const Problem& problem, std::span<const double> allowed, bool tight = false) {
   Claims claims;
-  for (const Promise& promise : tables.problem().promises())
-    claims.push_back({&promise, tables.allowed()[promise.group]});
+  for (const Promise& promise : problem.promises())
+    claims.push_back({&promise, allowed[promise.group], tight});
   return claims;
 }
 
 Claims other_claims(const Tables& tables) {
-  Claims claims = all_claims(tables);
+  Claims claims = all_claims(tables.problem(), tables.allowed());
   std::erase_if(claims, [&](const Claim& claim) {
     return claim.allowed >= 1 ||
            std::ranges::count(tables.binding_promises(), promise_of(claim, tables.problem())) > 0;
@@ -168,6 +168,10 @@ bool every_cover_keeps(Policy& policy) {
   // The neediest are the likeliest to miss, so they go first, and then ever more at once.
   std::vector<SizeClass> covers;
   for (const SizeClass& cover : policy.tables->covers().all()) covers.push_back({cover.sizes});
+  if (policy.problem().sample_margin() > 0) {
+    const std::uint64_t key = PlannedRun(policy, covers).key();
+    for (Claim& claim : all) claim.shared_key = key;
+  }
   std::span<const SizeClass> left = covers;
   for (std::size_t count = 2; !left.empty() && misses < most_misses; count *= 3) {
     std::vector<CertifiedRun> tried(std::min(count, left.size()));
@@ -278,9 +282,7 @@ CertifiedRun at_the_limit(const CertifiedRun& found) {
 
 std::optional<CertifiedRun> certified_within(const Policy& policy,
                                              std::span<const double> allowed) {
-  Claims all;
-  for (const Promise& promise : policy.problem().promises())
-    all.push_back({&promise, allowed[promise.group], true});
+  const Claims all = all_claims(policy.problem(), allowed, true);
   CertifiedRun tried = every_segment_of(policy);
   std::vector<Finding> findings;
   return keeps(tried, all, Effort::kUsual, findings) ? std::optional(tried) : std::nullopt;
@@ -288,10 +290,9 @@ std::optional<CertifiedRun> certified_within(const Policy& policy,
 
 bool is_certified_as_sent(const Policy& policy, const LayerSizes& sizes) {
   const SizeClass alone{sizes};
-  CertifiedRun tried{std::make_shared<PlannedRun>(policy, std::span(&alone, 1)),
-                     std::vector<Finding>(policy.problem().promises().size())};
-  std::vector<Finding> findings;
-  return keeps(tried, all_claims(*policy.tables), Effort::kUsual, findings);
+  const Claims all = all_claims(policy.problem(), policy.tables->allowed());
+  return std::ranges::equal(certify(PlannedRun(policy, {&alone, 1}), all, Effort::kUsual), all,
+                            std::less_equal(), &Finding::bound, &Claim::allowed);
 }
 
 Policy calibrated(const Policy& policy, bool screen) {
@@ -307,7 +308,13 @@ Policy calibrated(const Policy& policy, bool screen) {
   }
   Claims binding = binding_claims(*policy.tables, true);
   for (Claim& claim : binding) claim.is_only_screened = has_faded_trace(*claim.promise);
-  const std::size_t picks = batches_for(run.block().slots, tolerances_for(policy).picks, 32);
+  // Paths that cannot lean must still show some failures.
+  constexpr double kFailures = 50;
+  const double for_rare = policy.problem().sample_margin() > 0
+                              ? kFailures / kLanes / (1 - policy.problem().scenario().plan_for)
+                              : 0;
+  const std::size_t picks = batches_for(
+      run.block().slots, std::max<std::size_t>(tolerances_for(policy).picks, for_rare), 32);
   std::vector<double> failures;
   for (const Finding& finding : sample_failures(run, binding, picks))
     failures.push_back(finding.estimate * usual_doubt(policy));

@@ -4,8 +4,7 @@
 #include <utility>
 
 #include "core/base/portable_math.h"
-#include "core/channel/radio/propagation.h"
-#include "core/planner/evaluation/run_reach.h"
+#include "core/planner/evaluation/run_share.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/code_choice.h"
@@ -271,7 +270,7 @@ std::optional<CertifiedRun> certified_for(const LayerSizes& sizes, const Policy&
 
 Policy best_effort(const SmallestBudget& smallest, std::uint32_t budget) {
   constexpr double kLostCause = 0.1;
-  constexpr std::size_t kPicks = 16;
+
   const Scenario& scenario = smallest.policy.problem().scenario();
   const Policy policy = at_budget(smallest, budget).shedding();
   std::vector<double> allowed = policy.tables->allowed();
@@ -279,11 +278,11 @@ Policy best_effort(const SmallestBudget& smallest, std::uint32_t budget) {
   if (std::optional<Policy> eased = keeping(policy, allowed)) return *eased;
 
   const PlannedRun on_target(for_targets(policy), policy.strata());
-  const std::vector<PlacedPick> picks = on_target.placed_picks(kPicks);
+
   allowed = policy.tables->allowed();
   for (std::size_t index = 0; index < allowed.size(); ++index) {
-    const Group& group = scenario.groups[index];
-    if (sample_reach(on_target, picks, group).on_target < kLostCause) allowed[index] = 1;
+    if (!reaches(kLostCause, scenario, on_target, policy.strata(), scenario.groups[index]))
+      allowed[index] = 1;
   }
   if (allowed == policy.tables->allowed()) return on_target.policy();
   return keeping(policy, allowed).value_or(on_target.policy());

@@ -14,14 +14,11 @@ namespace {
 // Of the carrier, for the neediest segment of a run without events.
 double expected_share(Scenario part) {
   part = as_assumed(std::move(part));
-  part.coding.bearers = Bearers::kFree;
+
   part.plan_for = default_plan_for(part.promise);
-  const Problem problem(part);
-  const BudgetRequest request{.fixed = {part.spread_ms},
-                              .sheds_peaks = part.shed_peaks || part.video.capped,
-                              .only_estimates = true};
-  const SmallestBudget found = smallest_budgets(problem, request).front();
-  return found.is_estimate ? *part.carrier_share(found.policy.budget) : HUGE_VAL;
+  part.shed_peaks |= part.video.capped;
+  const std::optional<std::uint32_t> slots = estimated_slots(part, {part.spread_ms});
+  return slots ? *part.carrier_share(*slots) : HUGE_VAL;
 }
 
 }  // namespace

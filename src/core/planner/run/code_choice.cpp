@@ -5,14 +5,20 @@
 #include <utility>
 
 #include "core/base/parallel.h"
+#include "core/coding/codes/shuffled_rule.h"
 #include "core/planner/evaluation/bad_draws.h"
 #include "core/planner/evaluation/run_reach.h"
 #include "core/planner/probability/run_risk.h"
 #include "core/planner/report/prediction.h"
 #include "core/planner/run/prices.h"
+#include "core/planner/run/tolerances.h"
+#include "core/planner/segment/grades.h"
 
 namespace layercast::inline planner {
 namespace {
+
+// A measurement has an error too, though it goes by the law, which overstates the cost.
+constexpr double kMeasured = 0.92 * kCodeTolerance;
 
 // Those that have room for XOR rows in some segment, by falling work with dense ones.
 std::vector<std::size_t> layers_to_gain(const PlannedRun& run) {
@@ -23,7 +29,7 @@ std::vector<std::size_t> layers_to_gain(const PlannedRun& run) {
     const Split& split = run.split(index);
     for (std::size_t layer = 0; layer < work.size(); ++layer) {
       const std::uint32_t sources = problem.source_packets(its.sizes, layer, split.modes[layer]);
-      if (ShuffledCode::of({sources, split.packets[layer]}))
+      if (ShuffledCode::of({sources, split.packets[layer]}, kMostWaste))
         work[layer] += its.share * sources * sources;
     }
   }
@@ -34,60 +40,74 @@ std::vector<std::size_t> layers_to_gain(const PlannedRun& run) {
   return layers;
 }
 
-// All of the layers in either grade if that `holds`, and else each in turn that it still holds
-// with.
-SegmentCodes fastest_for_which(std::span<const std::size_t> layers, const auto& holds) {
-  SegmentCodes all;
-  for (const std::size_t layer : layers) all.shuffled.set(layer);
+Grades sturdy_in(std::span<const std::size_t> layers) {
+  Grades grades{};
+  for (const std::size_t layer : layers) grades[layer] = kSturdyGrade;
+  return grades;
+}
+
+// All of the layers if that `holds`, and else each in turn that it still holds with.
+Grades sturdy_for_which(std::span<const std::size_t> layers, const auto& holds) {
+  const Grades all = sturdy_in(layers);
   if (holds(all)) return all;
-  all.sturdy = all.shuffled;
-  if (holds(all)) return all;
-  SegmentCodes kept;
+  Grades kept{};
   for (const std::size_t layer : layers) {
-    SegmentCodes more = kept;
-    more.sturdy = more.shuffled.set(layer);
+    Grades more = kept;
+    more[layer] = kSturdyGrade;
     if (more != all && holds(more)) kept = more;
   }
   return kept;
 }
 
-bool keeps_promises_alone(Policy policy, const LayerSizes& sizes, const SegmentCodes& codes) {
-  policy.codes = {codes};
-  std::vector<Claim> claims;
-  for (const Promise& promise : policy.problem().promises())
-    claims.push_back({&promise, policy.tables->allowed()[promise.group]});
-  const SizeClass only{sizes};
-  return std::ranges::equal(certify(PlannedRun(policy, {&only, 1}), claims, Effort::kUsual), claims,
-                            std::less_equal(), &Finding::bound, &Claim::allowed);
-}
-
-// Not every promise is at its limit. So each layer in turn gets the usual grade if that `holds`.
-SegmentCodes least_sturdy(std::span<const std::size_t> layers, SegmentCodes codes,
-                          const auto& holds) {
-  for (const std::size_t layer : layers) {
-    SegmentCodes faster = codes;
-    faster.sturdy.reset(layer);
-    if (faster != codes && holds(faster)) codes = faster;
+// A share of what the promises leave, by the findings if there are any. A promise that is far from
+// its limit stays so: a little time is not worth many times the failures.
+Room room_in(const PlannedRun& run, std::span<const Finding> findings,
+             std::span<const double> allowed, double missed, double share) {
+  // Tables are corrected until every cover passes, so they are too wary of most.
+  constexpr double kLikeliest = 0.95;
+  const Policy& policy = run.policy();
+  Room room{run.failures(), share * missed * (1 - run.missed())};
+  for (std::size_t binding = 0; binding < room.failures.size(); ++binding) {
+    const double expected = room.failures[binding];
+    double limit = allowed[policy.tables->promise(binding).group];
+    double likely = std::min(expected, kLikeliest * limit);
+    if (!findings.empty()) {
+      const Finding& found = findings[policy.tables->binding_promises()[binding]];
+      likely = std::min(found.estimate * tolerances_for(policy).doubt, found.bound);
+    }
+    if (policy.has_one_plan()) limit = std::min(limit, std::max(policy.terms[binding].aim, likely));
+    const double little = limit / 50;
+    room.failures[binding] =
+        share *
+        std::min((limit - likely) * (expected + little) / (likely + little), expected / 2 + little);
   }
-  return codes;
+  return room;
 }
 
-// A cover that has no slot to spare keeps dense rows where it must, and costs the others nothing.
-Policy with_exceptions(const Policy& policy, std::vector<std::size_t> layers) {
-  std::erase_if(layers, [&](std::size_t layer) { return !policy.codes.usual.shuffled[layer]; });
+// Each cover gets the lightest grades that it has a certificate with, and costs the others nothing.
+Policy by_cover(const Policy& policy, std::vector<std::size_t> layers, double missed,
+                double share) {
+  std::erase_if(layers, [&](std::size_t layer) { return policy.codes.usual[layer] == 0; });
   const std::span<const SizeClass> covers = policy.tables->covers().all();
-  std::vector<SegmentCodes> found(covers.size());
+  std::vector<Grades> found(covers.size());
   in_parallel(covers.size(), threads_for(policy.used_slots()), [&](std::size_t index) {
-    const auto holds = [&](const SegmentCodes& codes) {
-      return keeps_promises_alone(policy, covers[index].sizes, codes);
+    const SizeClass cover{covers[index].sizes};
+    const auto holds = [&](const Grades& grades) {
+      Policy with_them = policy;
+      with_them.codes = {grades};
+      return is_certified_as_sent(with_them, cover.sizes);
     };
-    found[index] = least_sturdy(layers, fastest_for_which(layers, holds), holds);
+    const PlannedRun run(policy, {&cover, 1});
+    for (const double part : {share, share / 4}) {
+      found[index] = lighter_grades(run, sturdy_in(layers),
+                                    room_in(run, {}, policy.tables->allowed(), missed, part));
+      if (found[index] != sturdy_in(layers) && holds(found[index])) return;
+    }
+    found[index] = sturdy_for_which(layers, holds);
   });
   Policy changed = policy;
-  for (std::size_t index = 0; index < covers.size(); ++index) {
-    if (found[index] != policy.codes.usual)
-      changed.codes.exceptions[covers[index].sizes] = found[index];
-  }
+  for (std::size_t index = 0; index < covers.size(); ++index)
+    changed.codes.exceptions[covers[index].sizes] = found[index];
   return changed;
 }
 
@@ -137,18 +157,23 @@ std::optional<CertifiedRun> certified_off_the_limit(Policy policy) {
 
 class CodeTrials {
  public:
-  CodeTrials(const CertifiedRun& dense, std::vector<std::size_t> layers)
-      : dense_(dense), layers_(std::move(layers)), dense_kbps_(kbps_of(dense.policy())) {}
+  CodeTrials(const CertifiedRun& dense, std::vector<std::size_t> layers,
+             std::span<const double> allowed)
+      : dense_(dense),
+        layers_(std::move(layers)),
+        allowed_(allowed),
+        dense_kbps_(kbps_of(dense.policy())) {}
 
-  // Nothing if it costs too much. The packets stay as they are if they can.
-  std::optional<CertifiedRun> with(const SegmentCodes& codes) {
+  // Nothing if it costs too much. The packets stay as they are if they can, or must.
+  std::optional<CertifiedRun> with(const Grades& grades) {
     Policy policy = dense_.policy();
-    policy.codes = {codes};
+    policy.codes = {grades};
+    if (!allowed_.empty()) return in_same_packets(policy);
     std::optional<CertifiedRun> found = certified(policy, Effort::kUsual, true);
     if (!found && policy.has_one_plan()) found = certified_off_the_limit(policy);
     if (!keeps_bitrate(found)) {
       if (!policy.uses_covers()) return std::nullopt;
-      found = certified_once(with_exceptions(policy, layers_));
+      found = certified_once(by_cover(policy, layers_, 0, 0));
       if (!keeps_bitrate(found)) return std::nullopt;
     }
     // A group whose risk has risen gets ever more packets.
@@ -166,28 +191,35 @@ class CodeTrials {
     }
   }
 
-  std::optional<CertifiedRun> in_same_packets(Policy policy, const SegmentCodes& codes,
-                                              std::span<const double> allowed) {
-    policy.codes = {codes};
-    std::optional<CertifiedRun> found = certified_within(policy, allowed);
-    return keeps_bitrate(found) && riskier_groups(*found).empty() ? found : std::nullopt;
-  }
-
-  // For a single plan, which keeps its packets.
-  CertifiedRun less_sturdy(const CertifiedRun& found, std::span<const double> allowed) {
-    Policy policy = found.policy();
-    const SegmentCodes& before = found.policy().codes.usual;
-    const SegmentCodes faster = least_sturdy(layers_, before, [&](const SegmentCodes& codes) {
-      policy.codes = {codes};
-      return keeps_promises_alone(policy, policy.classes().front().sizes, codes) &&
-             keeps_bitrate(policy);
-    });
-    return faster == before ? found : in_same_packets(policy, faster, allowed).value_or(found);
+  // In the packets of `from`, for a share of the room that it leaves. No grade is below these.
+  std::optional<CertifiedRun> lighter(const CertifiedRun& from, const Grades& least, double share) {
+    constexpr double kForTablesError = 0.9;
+    Policy policy = from.policy();
+    const double spent = &from == &dense_ ? 0 : 1 - kbps_of(policy) / dense_kbps_;
+    const double missed = kForTablesError * (kMeasured - spent);
+    if (policy.uses_covers() && allowed_.empty()) {
+      policy.codes = {least};
+      return in_same_packets(by_cover(policy, layers_, missed, share));
+    }
+    const PlannedRun run(policy, policy.strata());
+    policy.codes = {
+        lighter_grades(run, least, room_in(run, from.findings, allowed_in(policy), missed, share))};
+    return policy.codes.usual == from.policy().codes.usual ? from : in_same_packets(policy);
   }
 
  private:
+  std::span<const double> allowed_in(const Policy& policy) const {
+    return allowed_.empty() ? policy.tables->allowed() : allowed_;
+  }
+
+  std::optional<CertifiedRun> in_same_packets(const Policy& policy) {
+    if (!keeps_bitrate(policy)) return std::nullopt;
+    std::optional<CertifiedRun> found = certified_within(policy, allowed_in(policy));
+    return found && riskier_groups(*found).empty() ? found : std::nullopt;
+  }
+
   bool keeps_bitrate(const Policy& policy) const {
-    return kbps_of(policy) >= (1 - kMeasuredTolerance) * dense_kbps_;
+    return kbps_of(policy) >= (1 - kMeasured) * dense_kbps_;
   }
   bool keeps_bitrate(const std::optional<CertifiedRun>& found) const {
     return found && keeps_bitrate(found->policy());
@@ -213,6 +245,7 @@ class CodeTrials {
 
   const CertifiedRun& dense_;
   std::vector<std::size_t> layers_;
+  std::span<const double> allowed_;
   double dense_kbps_;
   std::optional<Prediction> before_;
 };
@@ -226,17 +259,26 @@ CertifiedRun with_faster_codes(const CertifiedRun& dense, std::span<const double
   std::erase_if(layers,
                 [&](std::size_t layer) { return problem.plain_code(layer) != RandomCode{}; });
   if (layers.empty()) return dense;
-  CodeTrials trials(dense, layers);
-  CertifiedRun best = dense;
-  fastest_for_which(layers, [&](const SegmentCodes& codes) {
-    const std::optional<CertifiedRun> found =
-        allowed.empty() ? trials.with(codes)
-                        : trials.in_same_packets(dense.policy(), codes, allowed);
-    if (found) best = *found;
+  CodeTrials trials(dense, layers, allowed);
+  if (std::optional<CertifiedRun> found = trials.lighter(dense, sturdy_in(layers), 1)) {
+    // A single plan's certificate tells what is really left, where the tables found too little.
+    const Grades& grades = found->policy().codes.usual;
+    const bool is_held_back = std::ranges::count(grades, kSturdyGrade) > 0;
+    if (!is_held_back || !dense.policy().has_one_plan() || dense.policy().only) return *found;
+    return trials.lighter(*found, grades, 1).value_or(*found);
+  }
+  CertifiedRun sturdy = dense;
+  const Grades least = sturdy_for_which(layers, [&](const Grades& grades) {
+    const std::optional<CertifiedRun> found = trials.with(grades);
+    if (found) sturdy = *found;
     return found.has_value();
   });
-  if (!best.policy().has_one_plan()) return best;
-  return trials.less_sturdy(best, allowed.empty() ? best.policy().tables->allowed() : allowed);
+  for (const double share : {0.9, 0.3, 0.05}) {
+    if (std::ranges::max(least) == 0) break;
+    if (std::optional<CertifiedRun> found = trials.lighter(sturdy, least, share))
+      return *std::move(found);
+  }
+  return sturdy;
 }
 
 }  // namespace layercast::inline planner

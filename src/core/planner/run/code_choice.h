@@ -1,16 +1,19 @@
 // Gives the shuffled code to as many layers as can have it, once a run is planned for dense rows.
 //
-// Its law asks for about one more packet heard in 1,400, and for many more where failures must be
-// very rare. If the run would lose its certificate, too much of its bitrate or its low risk, it
-// gets the sturdy grade. If even that is too much, the layers that are cheapest to decode stay
-// dense. Layers whose own promises have room then go back to the usual grade.
+// The lighter its rows, the more packets its law asks for. So the tables choose each layer's grade,
+// within what the same packets leave of the promises and of a tolerance on the bitrate. If the run
+// then lacks its certificate, its bitrate or its low risk, it starts again from the sturdy grade,
+// for which packets may move. If even that is too much, the layers that are cheapest to decode
+// stay dense.
 #pragma once
 
 #include "core/planner/run/attempts.h"
 
 namespace layercast::inline planner {
 
-// The share of the mean bitrate that cheaper decoding may cost, or a shorter spread.
+// The share of the mean bitrate that cheaper decoding may cost.
+inline constexpr double kCodeTolerance = 0.005;
+// The same for a shorter spread.
 inline constexpr double kBitrateTolerance = 0.0025;
 // What may be measured of that, since a measurement has an error too.
 inline constexpr double kMeasuredTolerance = 0.85 * kBitrateTolerance;

@@ -46,6 +46,11 @@ SlotOrder read_order(const Setting& document, const Problem& problem) {
                           document["spread_edge"].whole(0, kMaxEdgePercent)},
                   .profile{.run = document["run"].whole(1, kMaxBudget)},
                   .budget = document["table_budget"].whole(1, kMaxBudget)};
+  if (scenario.video.comes_in_chunks()) {
+    order.spread.early_slots = document["early_slots"].whole(0, kMaxBudget);
+    if (scenario.early_slots.value_or(order.spread.early_slots) != order.spread.early_slots)
+      document["early_slots"].refuse("is not the scenario's");
+  }
   if (scenario.spread_ms.value_or(order.spread.ms) != order.spread.ms)
     document["spread_ms"].refuse("is not the scenario's");
   for (const Setting& row : exactly(problem.layers(), document["profile"]))
@@ -63,25 +68,34 @@ Restriction read_restriction(const Setting& document, const Scenario& scenario) 
   return restriction;
 }
 
-Json json_of(const SegmentCodes& codes) {
-  return {{"layers", codes.shuffled.to_ulong()}, {"sturdy", codes.sturdy.to_ulong()}};
+Json json_of(const Grades& grades, const Problem& problem) {
+  return std::vector(grades.begin(), grades.begin() + problem.layers());
 }
 
-// A hint of 0.5.0 has rules for another code instead, and is read as one for dense rows.
+// A hint of a release up to 0.7.0 is for other codes, and is read as one for dense rows.
 Codes read_codes(const Setting& document, const Problem& problem) {
-  const auto read = [&](const Setting& its) {
-    const unsigned all = (1U << problem.layers()) - 1;
-    return SegmentCodes{its["layers"].whole(0, all), its["sturdy"].whole(0, all)};
+  const auto read = [&](const Setting& list) {
+    Grades grades{};
+    for (std::size_t layer = 0; const Setting& grade : exactly(problem.layers(), list))
+      grades[layer++] = grade.whole(0, kLightestGrade);
+    return grades;
   };
   Codes codes;
-  if (document["shuffled"]) codes.usual = read(document["shuffled"]);
-  for (const Setting& cover : items_of(document["exceptions"], problem.classes().size())) {
+  if (document["grades"]) codes.usual = read(document["grades"]);
+  for (const Setting& cover : items_of(document["covers"], problem.classes().size())) {
     LayerSizes sizes;
     for (const Setting& bytes : exactly(problem.layers(), cover["sizes"]))
       sizes.push_back(bytes.whole(0, ~0U));
-    codes.exceptions[sizes] = read(cover["shuffled"]);
+    codes.exceptions[sizes] = read(cover["grades"]);
   }
   return codes;
+}
+
+auto read_hint(std::string_view text, const auto& read) try {
+  const Json json = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  return read(Setting(json));
+} catch (const BadSetting& error) {
+  throw BadInput(std::string("the planner's hint is damaged: ") + error.what());
 }
 
 Decision read_decision(const Setting& document, const Problem& problem) {
@@ -132,6 +146,8 @@ std::string serialize(const Decision& decision) {
                 {"guard", policy.guard},
                 {"each_segment", policy.each_segment},
                 {"successes", decision.successes_when_sent}};
+  if (policy.problem().scenario().video.comes_in_chunks())
+    document["early_slots"] = order.spread.early_slots;
   if (policy.makes_room) document["makes_room"] = true;
   const Restriction& restriction = policy.problem().restriction();
   if (restriction.worst_phone) document["worst_phone"] = true;
@@ -145,25 +161,21 @@ std::string serialize(const Decision& decision) {
                                    {"aim", terms.aim},
                                    {"correction", terms.correction}});
   }
-  if (policy.codes.usual != SegmentCodes()) document["shuffled"] = json_of(policy.codes.usual);
-  for (const auto& [sizes, codes] : policy.codes.exceptions)
-    document["exceptions"].push_back({{"sizes", sizes}, {"shuffled", json_of(codes)}});
+  document["grades"] = json_of(policy.codes.usual, policy.problem());
+  for (const auto& [sizes, grades] : policy.codes.exceptions)
+    document["covers"].push_back({{"sizes", sizes}, {"grades", json_of(grades, policy.problem())}});
   return document.dump();
 }
 
 std::optional<Decision> parse_decision(std::string_view text, const Problem& problem) {
-  const Json json = Json::parse(text, nullptr, /*allow_exceptions=*/false);
-  try {
-    const Setting document(json);
+  return read_hint(text, [&](const Setting& document) -> std::optional<Decision> {
     const std::uint64_t format = document["format"].whole();
     refuse_newer_format("the planner's hint", static_cast<double>(format), kFormat);
     if (format < kFormat) return std::nullopt;
     // Only the settled scenario says which modes the hint is for. A search finds the same.
     if (lacks_bearers(problem.scenario())) return std::nullopt;
     return read_decision(document, problem.under(read_restriction(document, problem.scenario())));
-  } catch (const BadSetting& error) {
-    throw BadInput(std::string("the planner's hint is damaged: ") + error.what());
-  }
+  });
 }
 
 std::string with_event_hints(std::string hint, const std::vector<std::string>& of_events) {
@@ -176,12 +188,9 @@ std::string with_event_hints(std::string hint, const std::vector<std::string>& o
 std::vector<std::string> event_hints(std::string_view hint, std::size_t count) {
   std::vector<std::string> hints(count);
   if (hint.empty() || count == 0) return hints;
-  const Json json = Json::parse(hint, nullptr, /*allow_exceptions=*/false);
-  try {
-    std::ranges::transform(exactly(count, Setting(json)["events"]), hints.begin(), &Setting::text);
-  } catch (const BadSetting& error) {
-    throw BadInput(std::string("the planner's hint is damaged: ") + error.what());
-  }
+  read_hint(hint, [&](const Setting& document) {
+    std::ranges::transform(exactly(count, document["events"]), hints.begin(), &Setting::text);
+  });
   return hints;
 }
 

@@ -26,12 +26,11 @@ Parts parts_of(const Scenario& scenario, const FixedSpread& fixed, std::uint32_t
 // With the edge and the modes of the event that needs most.
 Scenario as_for_neediest(Scenario scenario, const Parts& parts) {
   std::vector<std::uint32_t> needs(parts.size() - 1);
-  in_parallel(needs.size(), threads_for(scenario.budget), [&](std::size_t index) {
-    needs[index] = parts[index]->budgets().own().slots().value_or(~0U);
-  });
+  in_parallel(needs.size(), threads_for(scenario.budget),
+              [&](std::size_t index) { needs[index] = parts[index]->budgets().own().need(); });
   const Policy neediest =
       parts[std::ranges::max_element(needs) - needs.begin()]->budgets().own().policy;
-  scenario.spread_edge = neediest.tables->order().spread.edge_percent;
+  scenario.settle(neediest.tables->order().spread);
   scenario.coding.modes = neediest.problem().scenario().coding.modes;
 
   return scenario;

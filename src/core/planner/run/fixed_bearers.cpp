@@ -68,16 +68,15 @@ std::vector<SmallestBudget> as_in_neediest(const Problem& problem, const Smalles
   std::vector<SmallestBudget> ways = smallest_budgets(bound, again);
 
   // Each search is local, so the first may have ended lower in these very modes.
-  const auto beats_them = [&](const SmallestBudget& way) {
-    return way.slots().value_or(~0U) < ways.back().slots().value_or(~0U);
-  };
-  if (!beats_them(least) || least.policy.problem().restriction().worst_phone) return ways;
+
+  if (least.need() >= ways.back().need() || least.policy.problem().restriction().worst_phone)
+    return ways;
   const Tables& tables = *least.policy.tables;
   Policy same = least.policy;
   same.tables =
       std::make_shared<Tables>(bound, tables.order(), tables.allowed(), tables.binding_promises());
   const SmallestBudget carried_over = certified_budget(same, same.budget, request);
-  return beats_them(carried_over) ? std::vector{carried_over} : ways;
+  return carried_over.need() < ways.back().need() ? std::vector{carried_over} : ways;
 }
 
 }  // namespace
@@ -116,22 +115,20 @@ std::vector<SmallestBudget> on_fixed_bearers(const Problem& problem, const Budge
   for_modes.only_estimates = problem.sample_margin() > 0;
   const std::vector<SmallestBudget> free = smallest_budgets(with_choice, for_modes);
   std::vector<SmallestBudget> best = as_in_neediest(problem, free.back(), request);
-  const auto slots_of = [](const std::vector<SmallestBudget>& ways) {
-    return ways.back().slots().value_or(~0U);
-  };
-  if (!free.back().is_estimate && slots_of(best) <= slots_of(free)) return best;
+
+  if (!free.back().is_estimate && best.back().need() <= free.back().need()) return best;
   try_rival_bearers({&free.front().policy, 1}, best.back().policy.problem().scenario().coding.modes,
-                    slots_of(best), [&](const BearerModes& modes, std::uint32_t most) {
+                    best.back().need(), [&](const BearerModes& modes, std::uint32_t most) {
                       BudgetRequest to_beat = request;
                       to_beat.most = std::min(request.most, most);
                       std::vector<SmallestBudget> ways =
                           smallest_budgets(problem.on_bearers(modes), to_beat);
-                      if (slots_of(ways) > most) return ~0U;
+                      if (ways.back().need() > most) return ~0U;
                       // Without that limit, it also tries the restrictions.
                       if (scenario.protect == Protect::kGroup)
                         ways = smallest_budgets(problem.on_bearers(modes), request);
                       best = std::move(ways);
-                      return slots_of(best);
+                      return best.back().need();
                     });
   return best;
 }

@@ -46,8 +46,7 @@ const SmallestBudget& Planner::Memory::Budgets::own() const {
 }
 
 const SmallestBudget& Planner::Memory::Budgets::least() const {
-  const SmallestBudget& fewest = *std::ranges::min_element(
-      ways, {}, [](const SmallestBudget& way) { return way.slots().value_or(~0U); });
+  const SmallestBudget& fewest = *std::ranges::min_element(ways, {}, &SmallestBudget::need);
   return fewest.slots() == own().slots() ? own() : fewest;
 }
 
@@ -255,9 +254,9 @@ const Prediction& Planner::Memory::prediction() {
 const Scenario& Planner::Memory::settled() {
   return settled_.get([&] {
     Scenario scenario = given_;
-    const Spread spread = fixed_.edge_percent ? given_.spread() : policy().tables->order().spread;
-    scenario.spread_ms = spread.ms;
-    scenario.spread_edge = spread.edge_percent;
+    const bool is_given =
+        fixed_.edge_percent && (given_.early_slots || !given_.video.comes_in_chunks());
+    scenario.settle(is_given ? given_.spread() : policy().tables->order().spread);
     if (lacks_bearers(given_)) scenario.coding.modes = policy().problem().scenario().coding.modes;
     return scenario;
   });

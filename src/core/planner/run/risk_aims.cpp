@@ -37,7 +37,7 @@ std::vector<GroupFailure> failures_under(const Policy& policy) {
     if (target == 0) return;
     const Broadcast broadcast =
         run.broadcast(run.typical(scenario.target_in_plan(group), 0.25), group.stream);
-    const Reach mean = reach_over(broadcast, group.loss, 0, group.coverage, target, precision);
+    const Reach mean = judged_reach(broadcast, group, precision);
     const Reach worst =
         reach_at(broadcast, {&group.loss, group.coverage}, target, precision.sampling);
     failures[index] = measure_group_failure(scenario, timeline, broadcast, group,

@@ -8,6 +8,7 @@
 #include "core/base/parallel.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/run/bisection.h"
+#include "core/planner/run/early_slots.h"
 #include "core/planner/run/fixed_bearers.h"
 #include "core/planner/run/prices.h"
 #include "core/planner/run/profile_fit.h"
@@ -163,6 +164,13 @@ SmallestBudget search_from(const Problem& problem, const SlotOrder& order,
   }
 
   std::optional<Policy> policy = estimated_budget(leader, true);
+  // The early slots and the budget depend on each other, and a few rounds settle both.
+  constexpr int kMostRounds = 3;
+  for (int round = 0; policy && round < kMostRounds; ++round) {
+    const std::optional<Policy> fitting = with_fitting_early_slots(*policy);
+    if (!fitting) break;
+    policy = estimated_budget(*fitting, true);
+  }
   if (policy && scenario.protect == Protect::kGroup && scenario.plan_for > scenario.promise &&
       !first.terms.empty())
     policy = estimated_budget(policy->with_allowed(allowed_by_risk(*policy)), true);
@@ -175,7 +183,7 @@ SmallestBudget search_from(const Problem& problem, const SlotOrder& order,
 
   // An order that suits the leader may crowd a layer of another segment into one stretch of time.
   BudgetRequest to_beat = request;
-  to_beat.most = std::min(request.most, found.slots().value_or(~0U) - 1);
+  to_beat.most = std::min(request.most, found.need() - 1);
   if (!even.only || fitted.tables == even.tables || even.budget > to_beat.most) return found;
   const SmallestBudget plain = led_by(even, to_beat);
   return plain.certified ? plain : found;
@@ -200,11 +208,12 @@ double fewest_conceivable(const Problem& problem, std::uint8_t mode) {
 
 // The longest spread needs least, but where its slots fall in step with the losses.
 std::vector<SlotOrder> orders_to_try(const Problem& problem, const FixedSpread& fixed) {
-  const SlotOrder widest{{widest_spread_ms(problem, fixed), fixed.edge_percent.value_or(0)},
-                         Profile::even(problem.layers())};
+  const SlotOrder widest{
+      {widest_spread_ms(problem, fixed), fixed.edge_percent.value_or(0), most_early_slots(problem)},
+      Profile::even(problem.layers())};
   std::vector<SlotOrder> orders{widest};
   if (!fixed.ms && widest.spread.ms > 0 && problem.is_rough())
-    orders.push_back({{}, widest.profile});
+    orders.push_back({{.early_slots = problem.scenario().early_slots.value_or(0)}, widest.profile});
   for (std::size_t index = orders.size(); index-- > 0 && problem.alternates();) {
     orders.push_back(orders[index]);
     orders.back().profile.run = 2;
@@ -235,7 +244,7 @@ std::vector<SmallestBudget> smallest_budgets(const Problem& problem, const Budge
     restrictions = restrictions_of(problem, likeliest.policy.tables->order());
   restrictions.emplace(restrictions.begin());
   const BudgetRequest to_beat{request.fixed, request.sheds_peaks, request.goal,
-                              std::min(request.most, likeliest.slots().value_or(~0U) - 1)};
+                              std::min(request.most, likeliest.need() - 1)};
   std::vector<SmallestBudget> found(restrictions.size() * orders.size(), likeliest);
   in_parallel(found.size() - 1, threads_for(likeliest.policy.budget), [&](std::size_t other) {
     const std::size_t start = other + 1;
@@ -243,12 +252,21 @@ std::vector<SmallestBudget> smallest_budgets(const Problem& problem, const Budge
                                orders[start % orders.size()], to_beat);
   });
   const auto least_of = [&](std::size_t starts) {
-    return std::ranges::min(std::span(found).first(starts), {},
-                            [](const SmallestBudget& one) { return one.slots().value_or(~0U); });
+    return std::ranges::min(std::span(found).first(starts), {}, &SmallestBudget::need);
   };
   std::vector least{least_of(orders.size()), least_of(found.size())};
   if (least.front().slots() == least.back().slots()) least.pop_back();
   return least;
+}
+
+std::optional<std::uint32_t> estimated_slots(Scenario scenario, const FixedSpread& fixed) {
+  scenario.coding.bearers = Bearers::kFree;
+  const Problem problem(scenario);
+  const SmallestBudget found =
+      smallest_budgets(problem,
+                       {.fixed = fixed, .sheds_peaks = scenario.shed_peaks, .only_estimates = true})
+          .front();
+  return found.is_estimate ? std::optional(found.policy.budget) : std::nullopt;
 }
 
 SmallestBudget certified_budget(const Policy& policy, std::uint32_t least,

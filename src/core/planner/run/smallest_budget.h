@@ -38,6 +38,8 @@ struct SmallestBudget {
   std::optional<std::uint32_t> slots() const {
     return certified ? std::optional(policy.budget) : std::nullopt;
   }
+  // The same, with that as more than any.
+  std::uint32_t need() const { return slots().value_or(~0U); }
   bool fits(std::uint32_t budget) const { return certified && policy.budget <= budget; }
   // The group whose failures cost most. Nothing if no group is promised anything.
   std::optional<std::size_t> limiting_group() const;
@@ -64,6 +66,9 @@ inline bool may_match(double expected, double rival, double times = 1.1) {
 // The first is with the spread that needs least, if none is fixed. A second is under the
 // restriction that needs least, if that is less still.
 std::vector<SmallestBudget> smallest_budgets(const Problem& problem, const BudgetRequest& request);
+
+// What corrected tables expect of that with free modes. No certificate stands behind it.
+std::optional<std::uint32_t> estimated_slots(Scenario scenario, const FixedSpread& fixed);
 
 // In the policy's own order of slots, from `least` on. The next few budgets are certified too.
 SmallestBudget certified_budget(const Policy& policy, std::uint32_t least,

@@ -78,14 +78,16 @@ void SegmentCost::set_worth() {
   }
 }
 
-void SegmentCost::set(std::size_t layer, std::uint8_t mode, std::uint32_t packets) {
+void SegmentCost::set(std::size_t layer, std::uint8_t mode, std::uint32_t packets,
+                      std::uint32_t spare) {
   sources_[layer] = policy_.problem().source_packets(sizes_, layer, mode);
   std::size_t& changed_from = changed_from_[policy_.problem().stream_of(layer)];
   changed_from = std::min(changed_from, layer);
   for (Hazards* hazards : {&promises_, &crowd_}) {
     if (hazards->by_layer.empty()) continue;
     const OddsTable& odds = hazards->table->odds;
-    odds.look_up(layer, mode, sources_[layer], packets, &hazards->by_layer[layer * odds.quads()]);
+    odds.look_up(layer, mode, sources_[layer] + spare, packets,
+                 &hazards->by_layer[layer * odds.quads()]);
   }
 }
 

@@ -7,7 +7,6 @@
 
 #include <array>
 #include <cstdint>
-#include <span>
 #include <vector>
 
 #include "core/planner/segment/policy.h"
@@ -19,8 +18,8 @@ class SegmentCost {
  public:
   SegmentCost(const Policy& policy, const LayerSizes& sizes);
 
-  // A layer with no packets is not sent.
-  void set(std::size_t layer, std::uint8_t mode, std::uint32_t packets);
+  // A layer with no packets is not sent. A phone needs `spare` more than its source packets.
+  void set(std::size_t layer, std::uint8_t mode, std::uint32_t packets, std::uint32_t spare = 0);
   // For each binding promise, or empty for none.
   void set_limits(std::vector<double> limits) { limits_ = std::move(limits); }
 

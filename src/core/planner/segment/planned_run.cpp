@@ -1,7 +1,6 @@
 #include "core/planner/segment/planned_run.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 
 #include "core/base/random.h"

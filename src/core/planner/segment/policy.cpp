@@ -4,7 +4,13 @@
 #include <numeric>
 #include <utility>
 
+#include "core/base/chance.h"
+
 namespace layercast::inline planner {
+
+double waste_of(std::uint8_t grade) {
+  return grade == 0 ? 0 : 0.002 * whole_power(1.3, grade - kSturdyGrade);
+}
 
 double Policy::cost_of(std::span<const double> failures) const {
   double cost = 0;
@@ -111,8 +117,7 @@ Policy Policy::shedding() const {
 
 Timeline Policy::timeline() const {
   const Scenario& scenario = problem().scenario();
-  const FrameTiming frame{budget, 1.0 * scenario.segment_ms, scenario.air};
-  return {frame, tables->order().spread, scenario.deadline_ms};
+  return {scenario.timing_of(budget), tables->order().spread, scenario.deadline_ms};
 }
 
 }  // namespace layercast::inline planner

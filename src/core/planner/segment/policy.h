@@ -1,6 +1,7 @@
 // The numbers that are fixed for a run. With them, a segment's plan depends on its own sizes alone.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -32,24 +33,22 @@ struct Terms {
   double correction = 1;
 };
 
-struct SegmentCodes {
-  bool operator==(const SegmentCodes&) const = default;
-
-  // The layers that are sent in the shuffled code, wherever their packets have room for it.
-  LayerSet shuffled;
-  // Those of them that have its sturdy grade.
-  LayerSet sturdy;
-};
+// For each layer, 0 for its plain code. Otherwise it is sent in the lightest shuffled code that
+// wastes at most waste_of() its grade, wherever its packets have room for one.
+using Grades = std::array<std::uint8_t, kMaxLayers>;
+inline constexpr std::uint8_t kSturdyGrade = 1;
+inline constexpr std::uint8_t kLightestGrade = 46;
+double waste_of(std::uint8_t grade);
 
 struct Codes {
-  const SegmentCodes& of(const LayerSizes& cover) const {
+  const Grades& of(const LayerSizes& cover) const {
     const auto exception = exceptions.find(cover);
     return exception != exceptions.end() ? exception->second : usual;
   }
 
-  SegmentCodes usual;
-  // For the covers that have no room for those.
-  std::map<LayerSizes, SegmentCodes> exceptions;
+  Grades usual{};
+  // For the covers that have others.
+  std::map<LayerSizes, Grades> exceptions;
 };
 
 struct Policy {

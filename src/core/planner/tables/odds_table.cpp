@@ -43,7 +43,7 @@ std::vector<double> sampled_counts(const UsedSlots& slots, const Lane& lane, std
   std::vector<std::uint32_t> all(slots.size());
   std::iota(all.begin(), all.end(), 0);
   std::vector<double> counts(slots.size() + 1);
-  PathSampler sampler(slots, PathMix::leaning(lane.phone, lane.rarity / 10), mode);
+  PathSampler sampler(slots, lane.paths_for(lane.rarity / 10), mode);
   PathBatch batch;
   for (std::size_t key = 0; key < batches; ++key) {
     sampler.draw(key, batch);
@@ -107,8 +107,7 @@ std::vector<float> log_hazards_of(const RandomCode& code, std::vector<double> fe
 }  // namespace
 
 Block SlotOrder::block(const Scenario& scenario, std::uint32_t slots) const {
-  const FrameTiming frame{slots, 1.0 * scenario.segment_ms, scenario.air};
-  return {{frame, spread, scenario.deadline_ms}, slots};
+  return {{scenario.timing_of(slots), spread, scenario.deadline_ms}, slots};
 }
 
 OddsTable::OddsTable(const Problem& problem, const SlotOrder& order, std::vector<Lane> lanes)
@@ -161,7 +160,10 @@ OddsTable::Column OddsTable::work_out(std::size_t layer, std::uint8_t mode,
   std::optional<Block> larger;
   if (packets > block_.size()) larger = order_.block(problem_.scenario(), packets);
   const Block& block = larger ? *larger : block_;
-  const UsedSlots slots = block.slots.only(order_.profile.slots_of(block, layer, packets));
+  const Supplies supplies =
+      problem_.supplies(problem_.mean_sizes(), std::vector(problem_.layers(), mode));
+  const UsedSlots slots =
+      block.slots.only(order_.profile.slots_of(block, layer, packets, supplies));
 
   std::vector<std::vector<float>> by_lane(lanes_.size());
   constexpr std::uint32_t kWorthAThread = 32;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/base/made_once.h"
+#include "core/planner/channels/loss_kind.h"
 #include "core/planner/problem.h"
 #include "core/planner/segment/profile.h"
 #include "core/planner/tables/hazards.h"
@@ -27,11 +28,20 @@ struct SlotOrder {
 
 // A phone in a table, and the layers that it is asked about.
 struct Lane {
+  PathMix paths_for(double chance) const {
+    PathMix mix = PathMix::leaning(phone, chance);
+    mix.only_steers = true;
+    return mix;
+  }
+
   PhoneModel phone;
   std::size_t first = 0;
   std::size_t end = 0;
   // About the chance of the failures that matter.
   double rarity = 0;
+  double weight = 1;
+  // The index of its binding promise, or of its group.
+  std::size_t owner = 0;
 };
 
 // It refers to the problem and the order. Several threads may use it at once.

@@ -46,10 +46,11 @@ double log_hazard_of(std::span<const PathBatch> batches, std::span<const float> 
 std::vector<float> overlaps(const TypicalSegment& segment, const Lane& lane,
                             std::span<const std::size_t> order) {
   constexpr int kHalvings = 10;
+  std::vector<float> found(segment.slots.size(), 1);
+  if (lane.end - lane.first == 1) return found;
   const UsedSlots& slots = segment.block.slots;
   const std::size_t batches = batches_for(slots, lane.rarity < 0.05 ? 24 : 4, 2);
-  PathSet paths(slots, {PathMix::leaning(lane.phone, lane.rarity)}, batches, 0);
-  std::vector<float> found(segment.slots.size(), 1);
+  PathSet paths(slots, {lane.paths_for(lane.rarity)}, batches, 0);
   std::vector<float> earlier;
   for (const std::size_t layer : order) {
     const std::uint8_t mode = segment.modes[layer];

@@ -8,6 +8,7 @@
 
 #include "core/base/parallel.h"
 #include "core/planner/probability/chance.h"
+#include "core/planner/probability/placed_layer.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/sampling/path_set.h"
 #include "core/scenario/moves.h"
@@ -33,22 +34,11 @@ std::vector<WeightedPhone> few_of(std::span<const WeightedPhone> phones) {
   return few;
 }
 
-void add_lane(JointTable& table, const PhoneModel& phone, double weight, std::size_t owner) {
-  const std::size_t lane = table.owners.size();
-  table.owners.push_back(owner);
-  table.weights.resize(lane / kQuad + 1);
-  table.corruption.resize(lane / kQuad + 1);
-  table.weights.back()[lane % kQuad] = static_cast<float>(weight);
-  if (phone.loss->corrupt > 0) {
-    table.corruption.back()[lane % kQuad] =
-        static_cast<float>(portable_exp(log_hazard(phone.loss->corrupt)));
-  }
-}
-
 // Each group gets lanes by the root of its share of the phones, closer together towards its worst
 // seats, where the bitrate is lost. Shares are rounded, so that the number of phones leaves a large
 // crowd's plans alone.
-std::vector<std::pair<std::size_t, WeightedPhone>> crowd_phones(const Scenario& scenario) {
+std::vector<Lane> crowd_lanes(const Scenario& scenario) {
+  constexpr double kRarity = 0.1;
   constexpr double kLanesInAll = 24;
   constexpr std::size_t kFewGroups = 4;
   const auto share_of = [&](const Group& group) {
@@ -57,7 +47,7 @@ std::vector<std::pair<std::size_t, WeightedPhone>> crowd_phones(const Scenario& 
   };
   double roots = 0;
   for (const Group& group : scenario.groups) roots += std::sqrt(share_of(group));
-  std::vector<std::pair<std::size_t, WeightedPhone>> phones;
+  std::vector<Lane> all;
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     const Group& group = scenario.groups[index];
     const bool all_alike = kinds_of_phone(group.loss, 0, 1).size() == 1;
@@ -70,13 +60,13 @@ std::vector<std::pair<std::size_t, WeightedPhone>> crowd_phones(const Scenario& 
         scenario.groups.size() > kFewGroups ? std::fmod(0.5 + index * std::numbers::phi, 1) : 0.5;
     for (int lane = 0; lane < lanes; ++lane) {
       const PhoneModel phone{&group.loss, (1 - along) * seat(lane) + along * seat(lane + 1)};
-      phones.push_back({index, {phone, share_of(group) * (seat(lane) - seat(lane + 1))}});
+      all.push_back({phone, scenario.ladder_of(group).first, scenario.ladder_of(group).end, kRarity,
+                     share_of(group) * (seat(lane) - seat(lane + 1)), index});
     }
   }
   // So that few quads have lanes of two streams.
-  std::ranges::stable_sort(phones, {},
-                           [&](const auto& one) { return scenario.groups[one.first].stream; });
-  return phones;
+  std::ranges::stable_sort(all, {}, &Lane::first);
+  return all;
 }
 
 }  // namespace
@@ -91,17 +81,24 @@ double usual_rate(const Scenario& scenario, std::uint8_t mode) {
   return std::round(100 * kMargin / std::max(heard / scenario.phones(), kLeastHeard)) / 100;
 }
 
+JointTable::JointTable(const Problem& problem, const SlotOrder& order, std::vector<Lane> lanes)
+    : odds(problem, order, std::move(lanes)), corruption(odds.quads()), weights(odds.quads()) {
+  for (const Lane& lane : odds.lanes()) {
+    const std::size_t at = owners.size();
+    owners.push_back(lane.owner);
+    weights[at / kQuad][at % kQuad] = static_cast<float>(lane.weight);
+    if (const double corrupt = lane.phone.loss->corrupt; corrupt > 0)
+      corruption[at / kQuad][at % kQuad] = static_cast<float>(portable_exp(log_hazard(corrupt)));
+  }
+}
+
 Tables::Tables(const Problem& problem, SlotOrder order, std::vector<double> allowed,
                std::vector<std::uint32_t> binding_promises)
     : problem_(problem),
       order_(std::move(order)),
       allowed_(std::move(allowed)),
       binding_(std::move(binding_promises)),
-      promises_{{problem, order_, promised_lanes()}} {
-  for (std::size_t binding = 0; binding < binding_.size(); ++binding) {
-    for (const auto& [phone, weight] : few_of(promise(binding).phones))
-      add_lane(promises_, phone, weight, binding);
-  }
+      promises_(problem, order_, promised_lanes()) {
   for (std::size_t layer = 0; layer < problem.layers(); ++layer) {
     std::vector<Rates>& rates =
         rates_.emplace_back(std::max<std::size_t>(problem.scenario().modes.size(), 1));
@@ -120,25 +117,16 @@ std::vector<Lane> Tables::promised_lanes() const {
   for (std::size_t binding = 0; binding < binding_.size(); ++binding) {
     const Promise& its = promise(binding);
     for (const WeightedPhone& each : few_of(its.phones)) {
-      lanes.push_back(
-          {each.phone, its.first, its.end, std::clamp(allowed_[its.group], kSmallChance, 0.5)});
+      lanes.push_back({each.phone, its.first, its.end,
+                       std::clamp(allowed_[its.group], kSmallChance, 0.5), each.weight, binding});
     }
   }
   return lanes;
 }
 
 const JointTable& Tables::crowd() const {
-  constexpr double kRarity = 0.1;
   return *crowd_.get([&] {
-    const auto phones = crowd_phones(problem_.scenario());
-    std::vector<Lane> lanes;
-    lanes.reserve(phones.size());
-    for (const auto& [group, each] : phones) {
-      const Ladder ladder = problem_.scenario().ladder_of(problem_.scenario().groups[group]);
-      lanes.push_back({each.phone, ladder.first, ladder.end, kRarity});
-    }
-    std::unique_ptr<JointTable> table(new JointTable{{problem_, order_, std::move(lanes)}});
-    for (const auto& [group, each] : phones) add_lane(*table, each.phone, each.weight, group);
+    auto table = std::make_unique<JointTable>(problem_, order_, crowd_lanes(problem_.scenario()));
     join_layers(*table, true);
     return table;
   });
@@ -214,8 +202,11 @@ void Tables::join_layers(JointTable& table, bool with_unpromised) const {
   typical.slots.resize(problem_.layers());
   std::uint32_t slot = 0;
   for (const std::uint8_t layer :
-       order_.profile.deal(typical.block, apportion(shares, order_.budget)))
-    typical.slots[layer - 1].push_back(slot++);
+       order_.profile.deal(typical.block, apportion(shares, order_.budget), 0,
+                           problem_.supplies(sizes, typical.modes))) {
+    if (layer != kUnfilled) typical.slots[layer - 1].push_back(slot);
+    ++slot;
+  }
 
   // The crowd's bitrate needs each layer with those below it. A promise needs only the whole, which
   // comes out better if the large layers, which fail most alike, are joined first.
@@ -264,23 +255,20 @@ double Tables::need(const LayerSizes& sizes) const {
   return slots;
 }
 
-std::span<const SizeClass> Tables::strata() const {
+std::vector<SizeClass> Tables::strata_of(std::span<const SizeClass> classes) const {
   constexpr std::size_t kGrowsEvery = 24;
-  return strata_.get([&] {
-    std::vector<std::pair<double, std::size_t>> ranked;
-    for (const SizeClass& each : problem_.classes())
-      ranked.emplace_back(-need(each.sizes), ranked.size());
-    std::ranges::sort(ranked);
-    std::vector<SizeClass> strata;
-    for (std::size_t begin = 0; begin < ranked.size();) {
-      const std::size_t end =
-          std::min(begin + std::max<std::size_t>(begin / kGrowsEvery, 1), ranked.size());
-      strata.push_back(problem_.classes()[ranked[(begin + end) / 2].second]);
-      for (strata.back().share = 0; begin < end; ++begin)
-        strata.back().share += problem_.classes()[ranked[begin].second].share;
-    }
-    return strata;
-  });
+  std::vector<std::pair<double, std::size_t>> ranked;
+  for (const SizeClass& each : classes) ranked.emplace_back(-need(each.sizes), ranked.size());
+  std::ranges::sort(ranked);
+  std::vector<SizeClass> strata;
+  for (std::size_t begin = 0; begin < ranked.size();) {
+    const std::size_t end =
+        std::min(begin + std::max<std::size_t>(begin / kGrowsEvery, 1), ranked.size());
+    strata.push_back(classes[ranked[(begin + end) / 2].second]);
+    for (strata.back().share = 0; begin < end; ++begin)
+      strata.back().share += classes[ranked[begin].second].share;
+  }
+  return strata;
 }
 
 }  // namespace layercast::inline planner

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -15,6 +14,8 @@ namespace layercast::inline planner {
 
 // A table, with what joins its layers.
 struct JointTable {
+  JointTable(const Problem& problem, const SlotOrder& order, std::vector<Lane> lanes);
+
   OddsTable odds;
   // For each stream: its layers in the order in which they are joined, and the quads that have a
   // lane of its phones.
@@ -69,7 +70,11 @@ class Tables {
   double need(const LayerSizes& sizes) const;
   // A few of the problem's classes that stand for all, by falling need. Each of the neediest stands
   // for itself, and the others for strata that grow.
-  std::span<const SizeClass> strata() const;
+  std::span<const SizeClass> strata() const {
+    return strata_.get([&] { return strata_of(problem_.classes()); });
+  }
+  // The same for those classes with other shares.
+  std::vector<SizeClass> strata_of(std::span<const SizeClass> classes) const;
   const Covers& covers() const {
     return covers_.get([&] { return Covers(*this); });
   }

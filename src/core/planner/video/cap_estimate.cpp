@@ -64,10 +64,10 @@ LayerSizes mix_of(const Cap& cap, double slots, std::size_t leader, std::uint32_
   return sizes;
 }
 
-// A few on the line from each corner through the centre.
-std::set<LayerSizes> mixes_of(const Cap& cap, double slots) {
+// A few on the line from each corner through the centre. The likeliest to fail come first.
+std::set<LayerSizes, std::greater<>> mixes_of(const Cap& cap, double slots) {
   constexpr std::uint32_t kSteps = 4;
-  std::set<LayerSizes> mixes;
+  std::set<LayerSizes, std::greater<>> mixes;
   for (std::size_t leader = 0; leader < cap.slots_per_packet.size(); ++leader) {
     if (cap.slots_per_packet[leader] == 0) continue;
     const std::uint32_t most = whole_packets(slots / cap.slots_per_packet[leader] + kRounding);
@@ -95,6 +95,7 @@ Cap weighed_cap(const Policy& policy, std::uint32_t slots) {
   const Tables& tables = *even.tables;
 
   Cap cap{.slots_per_packet = std::vector<double>(problem.layers())};
+  if (problem.scenario().video.comes_in_chunks()) cap.peak = peak_sizes(problem.scenario());
   const LayerSizes large(problem.layers(), slots * problem.scenario().packet_bytes);
   for (std::size_t layer = 0; layer < problem.layers(); ++layer)
     cap.packet_bytes.push_back(
@@ -114,20 +115,24 @@ Cap weighed_cap(const Policy& policy, std::uint32_t slots) {
 }
 
 std::uint32_t slots_for_cap(const Cap& cap, const Policy& policy) {
-  constexpr std::uint32_t kParts = 200;
+  constexpr double kPart = 0.005;
+  constexpr double kSlotsForMargin = 0.1;
   constexpr double kMostOfTheSlots = 0.99;
   // Between the mixes that are certified, each layer's need may round up to one slot more.
   const auto layers = static_cast<std::uint32_t>(
       std::ranges::count_if(cap.slots_per_packet, [](double weight) { return weight > 0; }));
   const std::uint32_t spare = layers > 1 ? layers : 0;
   const auto most = static_cast<std::uint32_t>(kMostOfTheSlots * policy.used_slots()) + spare;
+  // Finer steps than a sample can tell apart would only try its luck.
+  const auto grain = static_cast<std::uint32_t>(
+      1 + most * std::max(kPart, kSlotsForMargin * policy.problem().sample_margin()));
   const auto least_cut = [&](std::int64_t from, const auto& is_enough) {
     const auto all_fit = [&](std::int64_t cut) {
       return std::ranges::all_of(mixes_of(cap, most - cut), [&](const LayerSizes& mix) {
         return is_enough(lean_for(mix, policy));
       });
     };
-    return first_enough(from, from, most, all_fit, 1 + most / kParts).value_or(most);
+    return first_enough(from, from, most, all_fit, grain).value_or(most);
   };
   const std::uint32_t found = most - least_cut(least_cut(0, seems_enough), [](const Policy& lean) {
                                 return certified(lean, Effort::kUsual).has_value();

@@ -32,7 +32,8 @@ Scenario at_mean_sizes(Scenario scenario) {
   Video& video = scenario.video;
   video.capped = false;
   video.cap.reset();
-  const LayerSizes mean = Problem(scenario).mean_sizes();
+  const Problem problem(scenario);
+  const LayerSizes& mean = problem.video_in(problem.mean_sizes());
   video.sizes.assign(1, mean);
   for (VideoStream& stream : video.streams) {
     stream.variation = 0;

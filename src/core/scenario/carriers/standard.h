@@ -37,8 +37,9 @@ struct LinkHeaders {
 struct Standard {
   std::vector<StandardMode> modes;
   double mhz = 0;
-  // What its subcarriers span.
+  // What its subcarriers span, and what lies between them.
   double band_mhz = 0;
+  double spacing_khz = 0;
   // The standard's bandwidths above this one, rising.
   std::vector<double> wider_mhz;
   // The broadcast's part of the time.

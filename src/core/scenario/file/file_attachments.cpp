@@ -9,7 +9,6 @@
 #include "core/scenario/file/trace_spots.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/source.h"
-#include "core/scenario/tables/seats.h"
 #include "core/scenario/tables/table.h"
 #include "core/scenario/wording.h"
 

@@ -114,18 +114,30 @@ void refuse_numbers_without_a_gap(const std::string& source, RowCounts walk,
       "(--sent) or `first` (--first)");
 }
 
-// As spots, pieces would lose the outages between them.
-void refuse_pieces_of_a_walk(const std::vector<TraceFile>& files, double interval_ms) {
+// A file's times in ms, and its numbers. NaN if it has none.
+struct Piece {
+  Stretch times, numbers;
+};
+
+// As spots, pieces would lose the outages between them. Their names need not be in their order.
+void refuse_pieces_of_a_walk(std::vector<Piece> pieces) {
   constexpr double kMostNumbers = 3000, kMostMs = 60'000;
-  const auto runs_on = [&](const TraceFile& one, const TraceFile& next) {
-    const double ms = (next.times.first - one.times.last) / one.times.step * interval_ms;
+  const auto runs_on = [&](const Piece& one, const Piece& next) {
+    const double ms = next.times.first - one.times.last;
     const double numbers = next.numbers.first - one.numbers.last;
     return (ms >= 0 && ms < kMostMs) || (numbers > 0 && numbers <= kMostNumbers);
   };
-  std::size_t joins = 0;
-  for (std::size_t at = 1; at < files.size(); ++at)
-    joins += runs_on(files[at - 1], files[at]) || runs_on(files[at], files[at - 1]);
-  if (joins == 0 || 2 * joins + 1 < files.size()) return;
+  const auto half_run_on = [&] {
+    std::size_t joins = 0;
+    for (std::size_t at = 1; at < pieces.size(); ++at)
+      joins += runs_on(pieces[at - 1], pieces[at]) || runs_on(pieces[at], pieces[at - 1]);
+    return joins > 0 && 2 * joins + 1 >= pieces.size();
+  };
+  const bool as_given = half_run_on();
+  std::ranges::sort(pieces, {}, [](const Piece& piece) {
+    return std::pair(std::fmax(piece.times.first, -INFINITY), std::fmax(piece.numbers.first, 0));
+  });
+  if (!as_given && !half_run_on()) return;
   throw BadInput(
       "the files' numbers or times run on from one to the next. If they are pieces of one walk, "
       "add joined = true (--joined), and if each is a spot, joined = false (--joined=false)");
@@ -165,21 +177,33 @@ TraceReplay replay_of(const Spots& spots, double interval_ms, std::vector<RowCou
   return replay;
 }
 
-TraceReplay load_recordings(const std::vector<std::string>& paths, bool is_joined,
+TraceReplay load_recordings(const std::vector<std::string>& paths, std::optional<bool> joined,
                             InputFiles& inputs, std::vector<std::string>& notes,
                             std::vector<RowCounts>* logged) {
   std::vector<RecordedFile> files;
-  files.reserve(paths.size());
-  for (const std::string& path : paths)
-    files.push_back({path, inputs.read(path, kMaxTableFileBytes)});
+  for (const std::string& path : paths) {
+    const std::string_view bytes = inputs.read(path, kMaxTableFileBytes);
+    // No piece of a capture shows an outage at its ends, but the whole does.
+    if (joined == true && !files.empty() && is_capture(files.back().pieces.back()) &&
+        is_capture(bytes)) {
+      files.back().name += "; " + path;
+      files.back().pieces.push_back(bytes);
+    } else {
+      files.push_back({path, {bytes}});
+    }
+  }
   const RecordedSpots recorded = read_recordings(files, notes);
+  std::vector<Piece> pieces;
+  pieces.reserve(recorded.captured.size());
+  for (const auto& [from_ms, to_ms] : recorded.captured) pieces.push_back({{from_ms, to_ms}});
+  if (!joined) refuse_pieces_of_a_walk(pieces);
   Spots spots;
   std::vector<std::uint8_t> walk;
   std::string source;
-  for (std::size_t index = 0; index < paths.size(); ++index) {
+  for (std::size_t index = 0; index < files.size(); ++index) {
     std::ranges::copy(recorded.lost[index], std::back_inserter(walk));
-    source += (source.empty() ? "" : "; ") + paths[index];
-    if (is_joined && index + 1 < paths.size()) continue;
+    source += (source.empty() ? "" : "; ") + files[index].name;
+    if (joined == true && index + 1 < files.size()) continue;
     const RowCounts counts{std::ssize(walk), std::ranges::count(walk, 1)};
     spots.emplace_back(
         std::make_shared<const LossTrace>(std::exchange(walk, {}), std::exchange(source, {})),
@@ -287,9 +311,10 @@ TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
   }
   const bool is_joined = request.joined == true;
   if (is_joined) check_order_of_pieces(paths);
-  if (request.are_recordings) return load_recordings(paths, is_joined, inputs, notes, logged);
+  if (request.are_recordings) return load_recordings(paths, request.joined, inputs, notes, logged);
 
   std::vector<TraceFile> files;
+  std::vector<Piece> pieces;
   std::vector<std::string> sources;
   double rate = 0;
   double intervals = 0;
@@ -302,13 +327,14 @@ TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
     const TraceFile& file = files.emplace_back(
         read_trace_file({inputs.read(path, kMaxTableFileBytes), path, notes}, options));
     if (is_joined) options.after = file.join;
+    pieces.push_back({file.times, file.numbers});
     sources.push_back(path + ", " + file.column);
     rate = std::max(rate, packets_per_interval(file));
     intervals += file.intervals;
     if (file.intervals == 0) unrated += static_cast<double>(file.lost.size());
     check_length(std::floor(rate * intervals) + unrated);
   }
-  if (!request.joined) refuse_pieces_of_a_walk(files, request.interval_ms);
+  if (!request.joined) refuse_pieces_of_a_walk(pieces);
   if (rate == 0) rate = 1;
   move_presumed_losses(files);
 
@@ -351,9 +377,9 @@ TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
 }
 
 std::string describe_spot(const LossTrace& spot, const TraceReplay& replay) {
-  return spot.source() + ": the trace lasts " + to_text(replay.duration_ms(spot) / 1000) +
-         " s, and loses " + with_commas(spot.losses()) + " of its " +
-         counted(spot.packets(), "packet") + ".";
+  return spot.source() + ": the trace lasts " +
+         to_text(std::round(replay.duration_ms(spot)) / 1000) + " s, and loses " +
+         with_commas(spot.losses()) + " of its " + counted(spot.packets(), "packet") + ".";
 }
 
 std::optional<std::string> shortfall(const TraceReplay& replay, double segment_ms, double promise) {

@@ -82,6 +82,57 @@ std::optional<CapturedDatagram> udp_datagram_in(ByteView ip) {
   return datagram;
 }
 
+struct Traffic {
+  void read(std::string_view bytes, std::vector<std::string>& notes) {
+    const Capture capture = open_capture(bytes);
+    pcap_pkthdr* header = nullptr;
+    const std::uint8_t* frame = nullptr;
+    int status = 0;
+    while ((status = pcap_next_ex(capture.get(), &header, &frame)) == 1) {
+      const auto whole_s = static_cast<double>(header->ts.tv_sec);
+      const double at_ms = 1000 * (whole_s - origin_s.value_or(whole_s)) +
+                           static_cast<double>(header->ts.tv_usec) / 1000;
+      if (!origin_s) probe.listened.from_ms = at_ms;
+      origin_s = origin_s.value_or(whole_s);
+      probe.listened.to_ms = at_ms;
+
+      const std::optional<CapturedDatagram> datagram =
+          udp_datagram_in(ip_packet_in({frame, header->caplen}, pcap_datalink(capture.get())));
+      if (!datagram) continue;
+      if (const std::optional<ProbePacket> packet = parse_probe_datagram(datagram->payload)) {
+        if (datagram->is_fragment) throw BadInput(kFragmentsHideLosses);
+        probe.add(at_ms, *packet);
+      } else {
+        streams.add(at_ms, *datagram);
+      }
+    }
+    if (status != PCAP_ERROR) return;
+    if (std::feof(pcap_file(capture.get())) == 0)
+      throw BadInput(fmt::format("is a damaged capture: {}", pcap_geterr(capture.get())));
+    notes.emplace_back("it is cut short, and is read up to its last whole packet.");
+  }
+
+  Recording probe{.may_step = true};
+  RtpStreams streams;
+  std::optional<double> origin_s;
+};
+
+// A capture of all interfaces may see a packet leave and arrive, or come by wire and by radio. One
+// way then makes up for what the other lost. If all packets come equally often, it hides nothing.
+void refuse_two_ways(const Recording& recording) {
+  constexpr std::size_t kFewRepeats = 8;
+  std::vector<std::int64_t> turns;
+  turns.reserve(recording.packets.size());
+  for (const Recording::Packet& packet : recording.packets) turns.push_back(packet.turn);
+  std::ranges::sort(turns);
+  const std::size_t heard = std::unique(turns.begin(), turns.end()) - turns.begin();
+  const std::size_t repeats = turns.size() - heard;
+  if (repeats <= kFewRepeats + heard / 10 || repeats % heard == 0) return;
+  throw BadInput(
+      "has many packets twice, and others once, as if they came by two ways: capture only on the "
+      "interface that receives the stream by radio");
+}
+
 }  // namespace
 
 bool is_capture(std::string_view bytes) {
@@ -90,38 +141,14 @@ bool is_capture(std::string_view bytes) {
   return std::ranges::count(kMarks, bytes.substr(0, 4)) > 0;
 }
 
-Recording read_capture(std::string_view bytes, std::vector<std::string>& notes) {
-  const Capture capture = open_capture(bytes);
-  Recording probe{.may_step = true};
-  RtpStreams streams;
-  std::optional<double> origin_s;
-  pcap_pkthdr* header = nullptr;
-  const std::uint8_t* frame = nullptr;
-  int status = 0;
-  while ((status = pcap_next_ex(capture.get(), &header, &frame)) == 1) {
-    const auto whole_s = static_cast<double>(header->ts.tv_sec);
-    const double at_ms = 1000 * (whole_s - origin_s.value_or(whole_s)) +
-                         static_cast<double>(header->ts.tv_usec) / 1000;
-    if (!origin_s) probe.listened.from_ms = at_ms;
-    origin_s = origin_s.value_or(whole_s);
-    probe.listened.to_ms = at_ms;
-
-    const std::optional<CapturedDatagram> datagram =
-        udp_datagram_in(ip_packet_in({frame, header->caplen}, pcap_datalink(capture.get())));
-    if (!datagram) continue;
-    if (const std::optional<ProbePacket> packet = parse_probe_datagram(datagram->payload)) {
-      if (datagram->is_fragment) throw BadInput(kFragmentsHideLosses);
-      probe.add(at_ms, *packet);
-    } else {
-      streams.add(at_ms, *datagram);
-    }
-  }
-  if (status == PCAP_ERROR) {
-    if (std::feof(pcap_file(capture.get())) == 0)
-      throw BadInput(fmt::format("is a damaged capture: {}", pcap_geterr(capture.get())));
-    notes.emplace_back("it is cut short, and is read up to its last whole packet.");
-  }
-  Recording recording = probe.packets.empty() ? streams.the_steady_one() : std::move(probe);
+Recording read_capture(std::span<const std::string_view> pieces, std::vector<std::string>& notes) {
+  Traffic traffic;
+  for (const std::string_view piece : pieces) traffic.read(piece, notes);
+  Recording recording =
+      traffic.probe.packets.empty() ? traffic.streams.the_steady_one() : traffic.probe;
+  recording.listened = traffic.probe.listened;
+  recording.since_1970_ms = 1000 * traffic.origin_s.value_or(0);
+  refuse_two_ways(recording);
   notes.push_back(fmt::format(
       "an outage at its start or end {}. A record of `layercast probe` always shows it.",
       recording.probe ? "shows only if other traffic was captured then" : "cannot show"));

@@ -18,13 +18,17 @@ struct Walk {
   std::optional<double> interval_ms;  // Unless it heard nothing.
 };
 
-Walk walk_in(std::string_view bytes, std::vector<std::string>& notes) {
+Walk walk_in(std::span<const std::string_view> pieces, std::vector<Recording::Stretch>& captured,
+             std::vector<std::string>& notes) {
+  const std::string_view bytes = pieces.front();
   if (!is_probe_record(bytes) && !is_capture(bytes)) {
     throw BadInput(
         "is neither a probe's record nor a capture. A table needs `format` (--format) and "
         "`interval_ms` (--interval-ms)");
   }
-  Recording recording = is_capture(bytes) ? read_capture(bytes, notes) : read_probe_record(bytes);
+  Recording recording = is_capture(bytes) ? read_capture(pieces, notes) : read_probe_record(bytes);
+  if (const std::optional<double> origin = recording.since_1970_ms)
+    captured.push_back({*origin + recording.listened.from_ms, *origin + recording.listened.to_ms});
   if (recording.packets.empty()) {
     notes.emplace_back("it heard nothing, and counts as a spot with no signal.");
     return {{1}, recording.listened.to_ms};
@@ -39,13 +43,14 @@ Walk walk_in(std::string_view bytes, std::vector<std::string>& notes) {
 
 RecordedSpots read_recordings(std::span<const RecordedFile> files,
                               std::vector<std::string>& notes) {
+  RecordedSpots spots;
   std::vector<Walk> walks;
   std::optional<double> shortest;
   double ms = 0;
   for (const RecordedFile& file : files) {
     std::vector<std::string> own;
     try {
-      walks.push_back(walk_in(file.bytes, own));
+      walks.push_back(walk_in(file.pieces, spots.captured, own));
     } catch (const BadInput& error) {
       throw BadInput(file.name + ": " + error.what());
     }
@@ -61,7 +66,7 @@ RecordedSpots read_recordings(std::span<const RecordedFile> files,
                    ": no packet of a probe was heard, so check its address and the interface");
   }
 
-  RecordedSpots spots{*shortest};
+  spots.interval_ms = *shortest;
   for (const Walk& walk : walks) {
     std::vector<std::uint8_t>& lost =
         spots.lost.emplace_back(std::max(std::llround(walk.ms / *shortest), 1LL));

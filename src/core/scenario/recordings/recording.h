@@ -31,8 +31,9 @@ struct Recording {
   std::vector<Packet> packets;
   Stretch listened;
   std::vector<Stretch> away;  // The listener stood still.
-  // Its times are a wall clock's, which may be set.
+  // Its times are a wall clock's, which may be set. They count from this time of that clock.
   bool may_step = false;
+  std::optional<double> since_1970_ms;
 };
 
 // A packet that the link held for this much longer than others is of no use to live video.

@@ -73,10 +73,21 @@ std::uint32_t read_target(const Setting& target, const Video& video, std::size_t
   return target[video.streams[stream].name].whole(0, layers);
 }
 
+// Taken for every MCS, a trace would let the planner send in the fastest at no cost.
+void refuse_trace_of_unknown_mcs(const Setting& table, const Scenario& scenario) {
+  if (!table["trace"] || table["mode_trace"] || table["mode_loss"]) return;
+  if (!scenario.packet_choice || scenario.modes.size() < 2) return;
+  table["trace"].refuse(
+      "shows the losses of one MCS or rate, but the carrier has several. Leave the carrier only "
+      "the one in which it was recorded, or give each its own, as in mode_trace." +
+      scenario.modes.front().name + " = { file = ... }");
+}
+
 // One for each stream that it watches, with at least one phone.
 std::vector<Group> read_rows(const Setting& document, const Setting& table,
                              const Scenario& scenario, Attachments& attachments) {
   Group all{.loss = read_group_channel(document, table, scenario, attachments)};
+  refuse_trace_of_unknown_mcs(table, scenario);
   // A row's name holds two of the user's.
   all.name = table["place"] ? table["name"].text() : read_item_name(table["name"]);
   if (all.name.size() > 2 * kMaxNameBytes + 1) table["name"].refuse("is too long");

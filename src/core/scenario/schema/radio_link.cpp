@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "core/channel/radio/propagation.h"
+#include "core/scenario/packet_choice.h"
 #include "core/scenario/schema/schema.h"
 #include "core/scenario/wording.h"
 
@@ -23,7 +24,8 @@ std::optional<Fading> read_fading(const Setting& table, const Scenario& scenario
     if (table && !table.is_list() && table.word() == "false") return std::nullopt;
     table.refuse("with sinr_db, it must be a table such as { doppler_hz = 2 }, or false for none");
   }
-  std::vector<std::string_view> keys{"doppler_hz", "rician_k", "profile", "band_mhz"};
+  std::vector<std::string_view> keys{"doppler_hz", "rician_k", "profile", "band_mhz",
+                                     "spacing_khz"};
   if (is_stored) keys.insert(keys.end(), {"open_profile", "quantiles_db"});
   table.allow_only(keys);
   Fading fading{.doppler_hz = table["doppler_hz"].number({0.001, 10'000})};
@@ -32,7 +34,13 @@ std::optional<Fading> read_fading(const Setting& table, const Scenario& scenario
     fading.profile = static_cast<DelayProfile>(table["profile"].choice(kProfileNames));
   if (scenario.carrier) fading.band_mhz = scenario.carrier->band_mhz.value_or(fading.band_mhz);
   if (table["band_mhz"]) fading.band_mhz = table["band_mhz"].number({0.1, 400});
+
   return fading;
+}
+
+double read_spacing_khz(const Setting& fading, const Scenario& scenario) {
+  if (fading["spacing_khz"]) return fading["spacing_khz"].number({0.1, 1000});
+  return scenario.packet_choice ? scenario.packet_choice->standard.spacing_khz : 0;
 }
 
 Antennas read_antennas(const Setting& table) {
@@ -139,7 +147,8 @@ std::optional<RadioLink> read_radio_link(const Setting& table, const Scenario& s
   link.propagation = std::make_shared<const Propagation>(
       fading, drift, antennas,
       is_wide || is_open ? read_code_rates(table["fading"], scenario) : std::vector<double>(),
-      is_wide ? read_quantiles(table["fading"]["quantiles_db"], scenario) : BandQuantiles());
+      is_wide ? read_quantiles(table["fading"]["quantiles_db"], scenario) : BandQuantiles(),
+      fading ? read_spacing_khz(table["fading"], scenario) : 0);
   for (std::size_t index = 0; fading && is_open && index < kProfileNames.size(); ++index) {
     const auto profile = static_cast<DelayProfile>(index);
     link.open_profiles.push_back(

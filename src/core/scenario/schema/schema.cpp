@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cctype>
+#include <memory>
 
 #include "core/scenario/limits.h"
+#include "core/scenario/packet_choice.h"
 #include "core/scenario/planned_events.h"
 #include "core/scenario/wording.h"
 
@@ -45,6 +47,8 @@ void read_modes(const Setting& document, Scenario& scenario) {
 
 void read_spread(const Setting& document, Scenario& scenario) {
   read_if_given(document["spread_edge"], 0, kMaxEdgePercent, scenario.spread_edge);
+  if (const Setting early = document["early_slots"])
+    scenario.early_slots = early.whole(0, kMaxBudget);
   const Setting spread = document["spread_ms"];
   if (!spread) return;
   scenario.spread_ms = spread.whole(0, kMaxDeadlineMs);
@@ -66,6 +70,8 @@ void read_times(const Setting& document, Scenario& scenario) {
 void read_radio(const Setting& document, Scenario& scenario, const Attachments& attachments) {
   if (document["carrier"]["standard"] && !attachments.are_stored()) {
     scenario.air = read_standard_air(document, scenario);
+    scenario.packet_choice =
+        std::make_shared<const PacketChoice>(PacketChoice{read_standard(document["carrier"])});
     // What follows is checked against the roomiest packets.
     take_shape(read_packet_shapes(document, scenario.segment_ms).back(), scenario);
     return;
@@ -118,6 +124,8 @@ Fault read_fault(const Setting& table) {
                          in_quotes(fault.node));
   }
   if (fault.kind != FaultKind::kRestart) {
+    if (!table["for_s"])
+      table["for_s"].refuse("is missing: give the seconds until the node is back");
     fault.for_s = table["for_s"].number(Bounds::above(0, kLongestRunS));
   } else if (table["for_s"]) {
     table["for_s"].refuse("a restart takes no time; kill keeps a node down for a while");
@@ -162,7 +170,7 @@ Scenario read_scenario(const Setting& document, Attachments& attachments) {
       "budget", "promise", "plan_for", "protect",    "plan_ahead",  "air",       "shared_fades",
       "mode",   "video",   "coding",   "group",      "event",       "fault",     "shed_peaks"};
   keys.insert(keys.end(), {"carrier", "overhead_bytes", "player", "stream", "move"});
-  if (attachments.are_stored()) keys.emplace_back("spread_edge");
+  if (attachments.are_stored()) keys.insert(keys.end(), {"spread_edge", "early_slots"});
   document.allow_only(keys);
   Scenario scenario;
   if (document["name"]) scenario.name = read_name(document["name"]);

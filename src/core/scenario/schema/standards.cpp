@@ -61,7 +61,8 @@ std::uint32_t read_subframes(const Setting& table) {
 Standard read_lte_broadcast(const Setting& table) {
   table.allow_only({"standard", "mhz", "subframes", "share", "mcs", "margin_db", "packet_slots"});
   const double subframes = read_subframes(table);
-  Standard lte{.share = subframes / kLteFrameMs,
+  Standard lte{.spacing_khz = kLteSpacingKhz,
+               .share = subframes / kLteFrameMs,
                .air = AirWindows{kLteFrameMs, subframes},
                .link = kLteHeaders};
   read_mhz(table, kLteMhz, "in LTE", lte);
@@ -76,7 +77,7 @@ Standard read_5g_broadcast(const Setting& table) {
   const Setting given = table["spacing_khz"];
   const double spacing_khz = given ? read_among(given, k5gBroadcastSpacingKhz, "in 5G Broadcast")
                                    : k5gBroadcastSpacingKhz.front();
-  Standard broadcast{.share = read_share(table), .link = kLteHeaders};
+  Standard broadcast{.spacing_khz = spacing_khz, .share = read_share(table), .link = kLteHeaders};
   read_mhz(table, k5gBroadcastMhz, "in 5G Broadcast", broadcast);
   broadcast.band_mhz = lte_band_mhz(broadcast.mhz);
   const auto mode_of = [&](std::uint32_t mcs) {
@@ -93,7 +94,7 @@ Standard read_nr_mbs(const Setting& table) {
   const Setting given = table["spacing_khz"];
   const double spacing_khz =
       given ? read_among(given, kNrSpacingKhz, "in NR") : kNrSpacingKhz.back();
-  Standard nr{.share = read_share(table), .link = kNrHeaders};
+  Standard nr{.spacing_khz = spacing_khz, .share = read_share(table), .link = kNrHeaders};
   read_mhz(table, nr_mhz(spacing_khz), "in NR at " + to_text(spacing_khz) + " kHz", nr);
   nr.band_mhz = nr_band_mhz(nr.mhz, spacing_khz);
   const auto mode_of = [&](std::uint32_t mcs) { return nr_mode(nr.mhz, spacing_khz, mcs); };
@@ -104,8 +105,11 @@ Standard read_nr_mbs(const Setting& table) {
 Standard read_wifi(const Setting& table) {
   if (table["packet_slots"]) table["packet_slots"].refuse("on Wi-Fi, each packet is one frame");
   table.allow_only({"standard", "rates", "share", "margin_db"});
-  Standard wifi{
-      .mhz = kWifiMhz, .band_mhz = kWifiBandMhz, .share = read_share(table), .has_one_mode = true};
+  Standard wifi{.mhz = kWifiMhz,
+                .band_mhz = kWifiBandMhz,
+                .spacing_khz = kWifiSpacingKhz,
+                .share = read_share(table),
+                .has_one_mode = true};
   for (const Setting& item : table["rates"].list(kMaxModes)) {
     const double rate = read_among(item, kWifiRates, "on Wi-Fi");
     add_mode(item, to_text(rate) + " Mbit/s", wifi_mode(rate), wifi);

@@ -1,7 +1,6 @@
 // Between blanks, a name such as "East 2" makes a cell too many. An empty cell or a blank in a
 // heading evens that out, and then only an aligned table can show it: the cell that would be read
 // does not stand in its column.
-#include <algorithm>
 
 #include "core/scenario/tables/table.h"
 

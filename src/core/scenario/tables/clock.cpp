@@ -1,12 +1,9 @@
 #include "core/scenario/tables/clock.h"
 
-#include <algorithm>
 #include <array>
-#include <cmath>
 
 #include "core/scenario/tables/lag.h"
 #include "core/scenario/tables/left_out.h"
-#include "core/scenario/tables/median.h"
 #include "core/scenario/tables/written_times.h"
 
 namespace layercast::inline scenario {
@@ -59,10 +56,11 @@ class ClockColumn {
     if (!find_unit()) return std::nullopt;
     gives_lengths_ = clock_.is_time && (is_time_ || !may_be_total());
     if (are_whole_ && !gives_lengths_) return std::nullopt;
-    clock_.stretch = {times_.values[earlier_.size()], times_.values.back(), interval_};
     for (double& value : times_.values) value /= interval_;
+    clock_.stretch = {times_.values[earlier_.size()] * options_.interval_ms,
+                      times_.values.back() * options_.interval_ms};
     make_ticks();
-    clock_.pause = std::max(usual_pause(ticks_), 1.0);
+    clock_.pause = std::max(has_packets_ ? pause_by_time(ticks_) : usual_pause(ticks_), 1.0);
     if (gives_lengths_ && has_packets_) find_late_rows();
     if (ticks_.size() < 2) return std::nullopt;
     if (are_whole_ || (is_numbered() && !(clock_.counts && !clock_.is_time))) {
@@ -127,7 +125,6 @@ class ClockColumn {
 
   // Makes a clock of the times since the row before. False for any other column.
   bool sum_up_gaps() {
-    constexpr auto kGapHeading = R"(delta|\b(diff|gap|dt|iat|interval)\b|inter ?arrival|since)";
     if (is_numbered() || has_segments_ || !heading_has(kGapHeading)) return false;
     std::vector<double> gaps = times_.values;
     std::erase_if(gaps, [](double gap) { return std::isnan(gap); });
@@ -155,12 +152,10 @@ class ClockColumn {
   bool put_oldest_first() {
     std::vector<double>& values = times_.values;
     const std::size_t apart = std::clamp<std::size_t>(values.size() / 8, 1, 16);
-    std::size_t rises = 0, falls = 0;
-    for (std::size_t at = apart; at < values.size(); ++at) {
-      rises += values[at] > values[at - apart];
-      falls += values[at] < values[at - apart];
-    }
-    if (rises > 3 * falls) return true;
+    const auto [rises, falls] = rises_and_falls(values, apart);
+    // Late packets make a coarse clock fall nearly as often as it rises, but only from near rows.
+    const auto [far_up, far_down] = rises_and_falls(values, values.size() / 8);
+    if (rises > 3 * falls || (is_time_ && has_packets_ && far_up > 9 * far_down + 8)) return true;
     if (is_numbered() || !is_named_) return false;
     if (falls > 3 * rises) {
       for (double& value : values) value = -value;
@@ -207,11 +202,7 @@ class ClockColumn {
     make_ticks();
   }
 
-  double rows_a_tick() const {
-    std::vector<double> rows(ticks_.size());
-    std::ranges::transform(ticks_, rows.begin(), &Tick::rows);
-    return median(rows);
-  }
+  double rows_a_tick() const { return median(each_of(ticks_, &Tick::rows)); }
 
   // A stretch that `where` leaves out explains a leap, unless it is an outage. The rows of another
   // receiver do not. They show by lying also where the clock has no room for them.
@@ -436,9 +427,7 @@ class ClockColumn {
 
   // With the skipped rows in their places, the clock gives each place its time.
   void finish(std::optional<double> steady_step) {
-    std::vector<double> added(clock_.places.size());
-    for (const SkippedRows& rows : clock_.skipped) added[rows.row] += rows.count;
-    add_places(added);
+    add_places(clock_.skipped_before());
     if (!gives_lengths_ || ticks_.size() < 2) return;
     const Waits waits = find_waits(ticks_, options_.interval_ms);
     if (steady_step && !waits.has_slow_spell) {
@@ -526,8 +515,7 @@ class ClockColumn {
     if (options_.skips && missing.slower_step && clock_.is_time) {
       refuse(fmt::format(
           "falls behind as evenly as that of a slower sender, so it shows no `skips`. "
-          "If all rows were "
-          "sent that slowly, give interval_ms = {:.5g}. Otherwise record sequence "
+          "If all rows were sent that slowly, give interval_ms = {:.5g}. Otherwise record sequence "
           "numbers, or a file for each rate. {} in place of `skips`",
           *missing.slower_step * options_.interval_ms, if_sound(table_, column_, options_.format)));
     }
@@ -624,8 +612,7 @@ std::optional<RowClock> best_clock(const Table& table, std::span<const PlacedRow
 // Numbers show which rows are missing, but not how long any row lasted.
 void take_lengths_from_a_time(const Table& table, std::span<const PlacedRow> rows, double end,
                               TraceOptions options, RowClock& numbers) {
-  std::vector<double> before(rows.size() + 1);
-  for (const SkippedRows& skip : numbers.skipped) before[skip.row] += skip.count;
+  const std::vector<double> before = numbers.skipped_before();
   std::vector whole(rows.begin(), rows.end());
   double added = 0;
   for (std::size_t row = 0; row < whole.size(); ++row) {
@@ -704,8 +691,7 @@ std::string describe_skip(const Table& table, const RowClock& clock, const Skipp
 
 void refuse_skip(const Table& table, const RowClock& clock, const SkippedRows& skip,
                  double interval_ms) {
-  double missing = 0;
-  for (const SkippedRows& rows : clock.skipped) missing += rows.count;
+  const double missing = sum_of(clock.skipped_before());
   const double slower_ms = interval_ms * clock.places.back() / (clock.places.back() - missing);
   const std::string if_slow =
       clock.is_time && (clock.skipped.size() > 2 || skip.count == 1)

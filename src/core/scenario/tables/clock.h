@@ -1,14 +1,14 @@
 // A table's clock: the column of times or numbers that its rows are held against.
 #pragma once
 
-#include <span>
-
 #include "core/scenario/tables/table.h"
 
 namespace layercast::inline scenario {
 
 // Jitter, bursts and buffers delay a packet by less. Nothing live can wait for one that is later.
 inline constexpr double kLongestPauseMs = 500;
+// Of a column of the times since the row before.
+inline constexpr auto kGapHeading = R"(delta|\b(diff|gap|dt|iat|interval)\b|inter ?arrival|since)";
 
 // What the columns that were read say of one row.
 struct PlacedRow {
@@ -28,6 +28,12 @@ struct SkippedRows {
 };
 
 struct RowClock {
+  std::vector<double> skipped_before() const {  // Each row, and the end.
+    std::vector<double> before(places.size());
+    for (const SkippedRows& skip : skipped) before[skip.row] += skip.count;
+    return before;
+  }
+
   std::size_t column = 0;
   bool is_time = false;  // In a known unit.
   bool counts = false;   // By ones.

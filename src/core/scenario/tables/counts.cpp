@@ -1,14 +1,8 @@
 // Reads each interval's counts.
-#include <fmt/ranges.h>
 
-#include <cmath>
-
-#include "core/scenario/tables/clock.h"
 #include "core/scenario/tables/intervals.h"
 #include "core/scenario/tables/left_out.h"
-#include "core/scenario/tables/marks.h"
 #include "core/scenario/tables/summaries.h"
-#include "core/scenario/tables/table.h"
 #include "core/scenario/tables/written_times.h"
 
 namespace layercast::inline scenario {
@@ -127,9 +121,7 @@ static void take_out_empty_counts(Table& table, const CountColumns& columns,
     } else if (options.empty) {
       empty += table.rows[row].empty_before + 1;
     } else {
-      table.refuse(
-          R"(has no counts; say what that means with empty = "lost", "received" or "nothing" (--empty))",
-          row);
+      table.refuse("has no counts; say what that means with " + kEmptyKey, row);
     }
   }
   if (kept.empty()) table.refuse("has no counts");
@@ -199,9 +191,7 @@ static std::vector<std::size_t> catch_up_rows(const Table& table,
 static std::vector<std::size_t> summaries(const std::vector<RowCounts>& intervals,
                                           const std::vector<std::size_t>& no_sums) {
   constexpr double kInFlight = 0.02;
-  std::vector<std::vector<std::int64_t>> values;
-  values.reserve(intervals.size());
-  for (const RowCounts& interval : intervals) values.push_back({interval.sent});
+  auto values = each_of<Values>(intervals, [](RowCounts row) { return Values{row.sent}; });
   const std::vector<std::size_t> of_sent = rows_of_sums(values, kInFlight, no_sums);
   for (std::size_t row = 0; row < values.size(); ++row) values[row].push_back(intervals[row].lost);
   std::vector<std::size_t> sums;
@@ -316,11 +306,11 @@ static void settle_surplus(const Table& table, std::vector<RowCounts>& intervals
 
 TraceFile read_counts(Table& table, const TraceOptions& options) {
   CountColumns columns;
-  std::vector<std::string> described;
+  std::string described;
   std::vector<std::size_t> steady;  // Losses may fall to nothing at any time.
   for (const auto& [count, name] : names_of_counts(table, options)) {
     columns[count] = table.read_once(name);
-    described.insert(described.begin(), table.describe(columns[count]));
+    described.insert(0, table.describe(columns[count]) + (described.empty() ? "" : ", "));
     if (count != "lost") steady.push_back(columns[count]);
   }
   table.check_last_line(steady);
@@ -340,14 +330,13 @@ TraceFile read_counts(Table& table, const TraceOptions& options) {
   } else if (columns.contains("lost") && options.totals != true) {
     refuse_minus_one(table, intervals, columns["lost"]);
   }
-  std::vector<bool> arrived(intervals.size());
-  std::transform(intervals.begin(), intervals.end(), arrived.begin(),
-                 [](RowCounts row) { return row.sent > 0 && row.lost <= 0; });
+  const auto arrived =
+      each_of<bool>(intervals, [](auto row) { return row.sent > 0 && row.lost <= 0; });
   for (const std::size_t column : table.unread)
     refuse_marks(table, column, arrived, options.format);
   settle_surplus(table, intervals, surplus, options.interval_ms);
   TraceFile trace = replay_of(intervals, table, options);
-  trace.column = fmt::to_string(fmt::join(described, ", "));
+  trace.column = described;
   if (options.totals == true) trace.join.totals = last;
   return trace;
 }

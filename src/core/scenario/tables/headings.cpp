@@ -1,10 +1,5 @@
 #include "core/scenario/tables/headings.h"
 
-#include <algorithm>
-#include <cmath>
-#include <functional>
-#include <vector>
-
 #include "core/base/files.h"
 #include "core/scenario/tables/table.h"
 

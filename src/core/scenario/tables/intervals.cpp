@@ -1,14 +1,7 @@
 #include "core/scenario/tables/intervals.h"
 
-#include <algorithm>
-#include <cmath>
-#include <functional>
-
-#include "core/scenario/tables/clock.h"
 #include "core/scenario/tables/even_replay.h"
-#include "core/scenario/tables/late_counts.h"
 #include "core/scenario/tables/left_out.h"
-#include "core/scenario/tables/median.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -117,11 +110,9 @@ std::vector<bool> losses_come_last(const std::vector<TimedCounts>& intervals) {
 }  // namespace
 
 double usual_packets(const std::vector<RowCounts>& intervals) {
-  std::vector<double> packets;
-  for (const RowCounts& interval : intervals) {
-    if (interval.sent > 0) packets.push_back(interval.sent);
-  }
-  return packets.empty() ? 0 : median(packets);
+  std::vector<double> packets = each_of(intervals, &RowCounts::sent);
+  std::erase_if(packets, [](double sent) { return sent <= 0; });
+  return median(packets);
 }
 
 TraceFile replay_of(const std::vector<RowCounts>& intervals, const Table& table,
@@ -157,8 +148,7 @@ TraceFile replay_of(const std::vector<RowCounts>& intervals, const Table& table,
   if (trace.counts.sent == 0) table.refuse("has no packet; if all is lost, give `sent`");
   if (!options.scatters_losses)
     time_losses(rows, trace.counts.sent / trace.intervals, clock && clock->is_time, table, options);
-  trace.intervals = 0;
-  for (const TimedCounts& row : rows) trace.intervals += row.length;
+  trace.intervals = sum_of(each_of(rows, &TimedCounts::length));
   const std::optional<double> rate = even_rate(rows, trace.counts.sent / trace.intervals);
   for (TimedCounts& row : rows) row.length = rate ? *rate * row.length : row.sent;
   const std::vector<bool> come_last = losses_come_last(rows);

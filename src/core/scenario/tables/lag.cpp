@@ -1,11 +1,8 @@
 #include "core/scenario/tables/lag.h"
 
-#include <algorithm>
-#include <cmath>
-#include <numeric>
 #include <utility>
 
-#include "core/scenario/tables/median.h"
+#include "core/scenario/tables/figures.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -209,6 +206,15 @@ double usual_pause(Ticks ticks) {
   double left = sum_of(gaps) / 2;
   return *std::find_if(gaps.begin(), gaps.end() - 1,
                        [&](double gap) { return (left -= gap) <= 0; });
+}
+
+double pause_by_time(Ticks ticks) {
+  std::vector sorted(ticks.begin(), ticks.end());
+  std::ranges::stable_sort(sorted, {}, &Tick::time);
+  if (const double pause = usual_pause(sorted); pause > 0) return pause;
+  // No two neighbours are left where each tick of a coarse clock has a late packet.
+  for (double place = 0; Tick & tick : sorted) tick.place = tick.last_place = place++;
+  return std::min(usual_pause(sorted), usual_pause(ticks));
 }
 
 MissingRows find_missing_rows(Ticks ticks) {

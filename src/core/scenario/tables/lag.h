@@ -41,6 +41,8 @@ double even_step(Ticks ticks);
 double usual_step(Ticks ticks, double places);
 // The gap in which most time passes: a tick of a coarse clock, or the pause between two bursts.
 double usual_pause(Ticks ticks);
+// The same of packets that may be listed by their numbers. A leap to a late one is no pause.
+double pause_by_time(Ticks ticks);
 
 // From here on, times are in intervals.
 

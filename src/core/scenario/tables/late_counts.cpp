@@ -1,7 +1,4 @@
-#include "core/scenario/tables/late_counts.h"
-
-#include <algorithm>
-#include <cmath>
+#include "core/scenario/tables/intervals.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -72,13 +69,11 @@ class LateCounts {
     constexpr std::size_t kFewest = 3;
     const auto at = std::ranges::lower_bound(rates_, std::pair(row, 0.0)) - rates_.begin();
     const auto other = std::clamp<std::ptrdiff_t>(at + count, 0, std::ssize(rates_));
-    std::vector<double> rates;
-    for (auto next = std::min(at, other); next < std::max(at, other); ++next)
-      rates.push_back(rates_[next].second);
+    const auto near = std::span(rates_).subspan(std::min(at, other), std::abs(other - at));
+    const std::vector<double> rates = each_of(near, [](const auto& rate) { return rate.second; });
     const double known = runs_on_ ? options_.after.packets_a_row : usual_;
     if (rates.size() < kFewest) return {known, known, known};
-    std::ranges::sort(rates);
-    return {rates[0], rates[(rates.size() - 1) / 2], rates[3 * (rates.size() - 1) / 4]};
+    return {median(rates, 0), median(rates), median(rates, 0.75)};
   }
 
   TimedCounts sum_of(Range range) const {

@@ -1,6 +1,5 @@
 #include "core/scenario/tables/left_out.h"
 
-#include <algorithm>
 #include <set>
 
 namespace layercast::inline scenario {
@@ -121,8 +120,7 @@ std::vector<LeftOut> left_out_between(const Table& table) {
 
 // Those that follow every row are the file's spacing.
 static std::vector<std::uint32_t> empty_rows(const Table& table) {
-  std::vector<std::uint32_t> empty(table.rows.size());
-  std::ranges::transform(table.rows, empty.begin(), &Table::Row::empty_before);
+  auto empty = each_of<std::uint32_t>(table.rows, &Table::Row::empty_before);
   const std::uint32_t spacing =
       empty.size() > 1 ? *std::min_element(empty.begin() + 1, empty.end()) : 0;
   empty.push_back(table.empty_at_end);
@@ -153,10 +151,9 @@ static void refuse_empty_rows(const Table& table, const std::vector<std::uint32_
                                kNegligible * inside > counts.lost;
     if (is_at_an_end ? may_end_in_losses && empty[row] > kMostAtAnEnd
                      : are_all_alike || are_scattered || empty[row] > kMostBetweenBlocks) {
-      table.refuse(
-          R"(has empty rows beside it, which may be lost packets. Say what they are with empty = )"
-          R"("lost", "received" or "nothing" (--empty))",
-          std::min(row, table.rows.size() - 1));
+      table.refuse("has empty rows beside it, which may be lost packets. Say what they are with " +
+                       kEmptyKey,
+                   std::min(row, table.rows.size() - 1));
     }
   }
 }

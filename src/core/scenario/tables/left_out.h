@@ -1,8 +1,6 @@
 // The rows that are not read: the empty ones, and those that `where` leaves out. They may be
-// another receiver's, a stretch that is not wanted, or an outage.
+// another receiver's, a stretch that is not wanted, or an outage. A mark shows rows that should be.
 #pragma once
-
-#include <functional>
 
 #include "core/scenario/tables/table.h"
 
@@ -51,5 +49,13 @@ std::vector<LeftOut> left_out_between(const Table& table);
 // does, and the table is refused if they may be losses beside the `counts` of its other rows.
 std::vector<std::uint32_t> settle_empty_rows(const Table& table, const TraceOptions& options,
                                              RowCounts counts);
+
+// Refuses the table if this column may mark so many rows as lost that it would matter beside the
+// packets that their numbers show to be `lost`.
+void refuse_marks(const Table& table, std::size_t column, std::span<const std::uint8_t> lost);
+
+// The same for rows of counts or flags, all of whose packets `arrived` by their own account.
+void refuse_marks(const Table& table, std::size_t column, const std::vector<bool>& arrived,
+                  TraceFormat format);
 
 }  // namespace layercast::inline scenario

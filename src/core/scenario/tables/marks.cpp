@@ -1,8 +1,5 @@
-#include "core/scenario/tables/marks.h"
-
-#include <algorithm>
+// Where lost packets have rows too, some column sets those rows apart.
 #include <cctype>
-#include <cmath>
 #include <unordered_set>
 
 #include "core/scenario/tables/clock.h"
@@ -69,10 +66,8 @@ std::size_t rows_with_a_code(const Table& table, std::size_t column, bool is_sus
   constexpr std::size_t kFew = 8, kLeastPile = 5;
   const auto counts = table.tally(column, is_suspect ? -1 : 256);
   std::size_t most = 0, second = 0, changes = 0;
-  for (const auto& [cell, count] : counts) {
-    second = std::max(second, std::min(most, count));
-    most = std::max(most, count);
-  }
+  for (const auto& [cell, count] : counts)
+    std::tie(second, most) = std::minmax({most, std::max(second, count)});
   for (std::size_t row = 1; row < table.rows.size(); ++row)
     changes += table.cell(row, column) != table.cell(row - 1, column);
   const std::size_t others = table.rows.size() - most;
@@ -153,7 +148,8 @@ void refuse_marks(const Table& table, std::size_t column, std::span<const std::u
   // first row often lacks what takes two packets to measure.
   constexpr std::size_t kNegligible = 20, kManyGaps = 8;
   const bool is_suspect = !kinds.empty() || gaps < kManyGaps || is_a_status || coded > 0 ||
-                          mentions(heading, "rtt|delay|latency|time");
+                          mentions(heading, "rtt|delay|latency|time") ||
+                          (lowest > 0 && numbers[0] <= 0 && mentions(heading, "len|size|bytes"));
   // However few the marked rows are beside the other losses, they may be the longest outage.
   const bool is_marked = coded > kManyGaps || (is_suspect ? kNegligible : 1) * apart > missing;
   if (apart > 1 && is_marked) {

@@ -1,11 +1,8 @@
 // From the packets of a table of flags or sequence numbers to their replay.
-#include <algorithm>
-#include <utility>
 
 #include "core/scenario/tables/clock.h"
 #include "core/scenario/tables/even_replay.h"
 #include "core/scenario/tables/left_out.h"
-#include "core/scenario/tables/median.h"
 #include "core/scenario/tables/written_times.h"
 
 namespace layercast::inline scenario {
@@ -58,17 +55,15 @@ std::int64_t insert_skipped_packets(const Table& table, const TraceOptions& opti
   using enum SkippedRows::SkipCause;
   if (clock.skipped.empty()) return 0;
   std::int64_t slow = 0, unnumbered = 0;
-  std::vector<std::uint64_t> before(trace.packets.size() + 1);
   for (const SkippedRows& skip : clock.skipped) {
     // `sent` has had its own say on turns.
     if (!options.skips && (skip.cause == kUnknown || (skip.cause == kTurns && options.sent)))
       refuse_skip(table, clock, skip, options.interval_ms);
-    before[skip.row] += skip.count;
     if (skip.cause == kSlowOutage) slow += skip.count;
     if (skip.cause == kUnknown && options.format == TraceFormat::kReceivedSeq && clock.is_time)
       unnumbered += skip.count;
   }
-  insert_packets(table, before, true, trace);
+  insert_packets(table, clock.skipped_before(), true, trace);
   for (const SkippedRows& skip : clock.skipped) {
     if (skip.cause == kTurns) take_repeats_for_arrivals(skip, trace);
   }
@@ -105,24 +100,34 @@ void stretch_to_clock(const Table& table, const RowClock& clock, TraceFile& trac
   trace.intervals = trace.lost.size() / rate;
 }
 
-// Those that the clock shows to be late, and those that a column of delays does.
+// Those that the clock shows to be late, and those that a column of delays does. Any other time
+// that is mostly short may be a delay too, unless it is the time since the packet before.
 void lose_late_packets(const Table& table, std::vector<std::size_t> late, TraceFile& trace) {
+  constexpr auto kAnyTime = R"(time(?!out|stamp)|zeit|temps|tiempo|\b(ping|lag|age|resp))";
+  for (const std::size_t row : late) trace.lost[trace.packets[row].begin] = 1;
+  std::vector<std::size_t> arrived(table.rows.size());
+  std::iota(arrived.begin(), arrived.end(), 0);
+  std::erase_if(arrived, [&](std::size_t row) { return !trace.arrived(row); });
   for (const std::size_t column : table.unread) {
-    if (!mentions(table.label(column), R"(\b(rtt|owd|delay|latency|round ?trip))")) continue;
-    std::vector<double> delays;
-    for (const Table::Row& row : table.rows)
-      delays.push_back(std::fmax(time_in(table.cell(row, column)), 0));
+    const std::string label = table.label(column);
+    const bool is_delay = mentions(label, R"(\b(rtt|owd|delay|laten|round ?trip))");
+    const bool is_time = stated_unit_ms(table, column) || mentions(label, kAnyTime);
+    if (arrived.empty() || (!is_delay && (!is_time || mentions(label, kGapHeading)))) continue;
+    const std::vector<double> delays =
+        each_of(arrived, [&](auto row) { return std::fmax(time_in(table.cell(row, column)), 0); });
+    const auto [rises, falls] = rises_and_falls(delays, 1);  // A clock goes one way.
+    if (!is_delay && 4 * std::min(rises, falls) < rises + falls + 8) continue;
     const double usual = median(delays);
-    const bool has_unit = mentions(table.cell(delays.size() / 2, column), R"(\d ?\S*s$)");
+    const bool has_unit = mentions(table.cell(arrived[delays.size() / 2], column), R"(\d ?\S*s$)");
     const std::optional<double> unit_ms = has_unit ? 1000 : stated_unit_ms(table, column);
-    for (std::size_t row = 0; row < delays.size(); ++row) {
-      if (trace.packets[row].empty() || trace.lost[trace.packets[row].begin] != 0) continue;
-      const double ms = (delays[row] - usual) * unit_ms.value_or(usual < 0.2 ? 1000 : 1);
-      if (unit_ms && ms > kLongestPauseMs) late.push_back(row);
-      if (unit_ms || ms <= kLongestPauseMs || delays[row] < 20 * usual) continue;
-      table.refuse(fmt::format("{} may show a late packet. Head it with its unit, or add {}",
-                               table.describe(column), vouching_for(table, column)),
-                   row);
+    for (std::size_t at = 0; at < delays.size(); ++at) {
+      const double ms = (delays[at] - usual) * unit_ms.value_or(usual < 0.2 ? 1000 : 1);
+      if (is_delay && unit_ms && ms > kLongestPauseMs) late.push_back(arrived[at]);
+      if ((is_delay && unit_ms) || ms <= kLongestPauseMs || delays[at] < 20 * usual) continue;
+      table.refuse(table.describe(column) +
+                       " may show a late packet. Head it with its unit, as in `delay_ms`, or add " +
+                       vouching_for(table, column),
+                   arrived[at]);
     }
   }
   for (const std::size_t row : late) trace.lost[trace.packets[row].begin] = 1;
@@ -177,7 +182,7 @@ void replay_by_time(const Table& table, const TraceOptions& options, TraceFile& 
     double unflagged = 0;  // Such a row stands for no packet, but has its time.
     for (const Range packets : trace.packets) {
       rows.push_back({is_numbered && packets.empty() ? -1 : packets.begin + unflagged,
-                      packets.empty() || trace.lost[packets.begin] != 0});
+                      !trace.arrived(rows.size())});
       unflagged += !is_numbered && packets.empty();
     }
     clock = read_clock(table, rows, trace.lost.size() + unflagged, options, trace.turn);

@@ -1,8 +1,4 @@
-#include "core/scenario/tables/seats.h"
-
-#include <algorithm>
-#include <cmath>
-#include <functional>
+// Reads each seat's SINR.
 #include <regex>
 
 #include "core/scenario/tables/clock.h"
@@ -17,16 +13,18 @@ bool is_no_reading(std::string_view cell) {
   return !is_value(cell) && mentions(cell, "^(-*|#?n/?a|nan|null|none)$");
 }
 
-double sinr_in(const Table& table, std::size_t row, std::size_t column) {
-  const std::string_view cell = table.cell(row, column);
-  if (is_no_reading(cell)) return NAN;
-  const double sinr_db = value_of(bare_number(cell));
-  const bool has_digit = cell.find_first_of("0123456789") != std::string_view::npos;
-  if (has_digit && std::abs(sinr_db) <= kMaxSinrDb) return sinr_db;
-  table.refuse(fmt::format("{} is no SINR from {} to {} dB: {}; empty the cell if it means none",
-                           table.describe(column), to_text(-kMaxSinrDb), to_text(kMaxSinrDb),
-                           in_quotes(cell)),
-               row);
+std::vector<double> readings_in(const Table& table, std::size_t column) {
+  return each_of(table.rows, [&](const Table::Row& row) -> double {
+    const std::string_view cell = table.cell(row, column);
+    if (is_no_reading(cell)) return NAN;
+    const double sinr_db = value_of(bare_number(cell));
+    if (cell.find_first_of("0123456789") != cell.npos && std::abs(sinr_db) <= kMaxSinrDb)
+      return sinr_db;
+    table.refuse(
+        fmt::format("{0} is no SINR from -{1} to {1} dB: {2}; empty the cell if it means none",
+                    table.describe(column), to_text(kMaxSinrDb), in_quotes(cell)),
+        &row - table.rows.data());
+  });
 }
 
 // By a title, a comment or a column of units. Those may also give other columns' units.
@@ -48,7 +46,7 @@ bool is_called_linear(const Table& table) {
 // Simulators write ratios, and modems write steps from some floor. So beside the unit, no number
 // may stand but one with a unit of its own, or a range from below 0.
 void refuse_other_units(const Table& table, std::size_t column) {
-  constexpr auto kOther = R"(\b(lin(ear)?|dbm|index|idx|code|[cd]db)\b|%)";
+  constexpr auto kOther = R"(\b(lin(ear)?|dbm|index|idx|code|asu|cqi|[cd]db)\b|%)";
   constexpr auto kScaled =
       R"(\b(steps|tenths|half|biased|shifted|scaled|q\d+)\b|offset|\D (x|×|\*) ?\d+\b|\d ?\*)"
       R"(|(nr|db)\W*(([+*/]|×|- |− |plus|minus) ?\d|(-|−)\d\d)|nr (index|idx|code))"
@@ -132,9 +130,7 @@ bool marks_no_service(const Table& table, std::size_t column, std::vector<double
 std::vector<std::uint32_t> take_out_unserved(Table& table, std::size_t column,
                                              const TraceOptions& options) {
   constexpr std::size_t kLongSilence = 24;
-  std::vector<double> sinr_db;
-  for (std::size_t row = 0; row < table.rows.size(); ++row)
-    sinr_db.push_back(sinr_in(table, row, column));
+  std::vector<double> sinr_db = readings_in(table, column);
   std::string sign;
   for (const std::size_t other : table.unread) {
     if (!marks_no_service(table, other, sinr_db)) continue;
@@ -161,6 +157,36 @@ std::vector<std::uint32_t> take_out_unserved(Table& table, std::size_t column,
   }
   table.rows = std::move(served);
   return lines;
+}
+
+// A modem without service may keep its last reading, or write one fixed number. A true reading
+// stays for so long only at an end of its range.
+void refuse_stale_readings(const Table& table, std::size_t column, const std::vector<double>& db) {
+  constexpr double kLongerThanUsual = 20, kFewSeats = 0.02;
+  const auto is_time = [&](std::size_t other) { return is_named_as_time(table, other); };
+  if (std::ranges::none_of(table.unread, is_time)) return;
+  const auto [least, most] = std::ranges::minmax(db);
+  const auto [rises, falls] = rises_and_falls(db, 1);
+  const double longest = db.size() * std::max(kLongerThanUsual / (rises + falls + 1), kFewSeats);
+  for (std::size_t row = 1, run = 1; row < db.size(); ++row) {
+    run = db[row] == db[row - 1] && db[row] > least && db[row] < most ? run + 1 : 1;
+    if (run <= longest) continue;
+    table.refuse(fmt::format("{} stands still, as when there is no service. Empty those cells, or "
+                             "if they are readings, add {}",
+                             table.describe(column), vouching_for(table, column)),
+                 row + 1 - run);
+  }
+}
+
+// Whether the column says for how many seats a row stands: by its heading, or beside even bins.
+bool counts_seats(const Table& table, std::size_t column, std::size_t other) {
+  const auto is_even = [&](std::size_t at) {
+    const std::vector<double> steps = table.steps(at);
+    return std::ranges::all_of(steps, [&](auto step) { return std::abs(step - steps[0]) < 1e-6; });
+  };
+  if (is_even(other) || std::isnan(sum_of(table.numbers(other)))) return false;
+  return mentions(table.label(other), R"(^\W*((no|num\w*)\W+(of )?)?(seats|capacity|weight)\b)") ||
+         (table.rows.size() > 4 && is_even(column) && table.steps(column)[0] != 0);
 }
 
 // A heading may be a setting in dB, or a data frame's number for the column.
@@ -229,9 +255,15 @@ SeatMap read_seats_table(const TableFile& file, const std::optional<std::string>
     table.note("left out " + counted(unserved.size(), "row") + " with no SINR");
   }
   table.check_limit(seats.size() + table.rows.size(), kMaxSeats, "seat");
-  for (std::size_t row = 0; row < table.rows.size(); ++row)
-    seats.emplace_back(sinr_in(table, row, column), table.rows[row].line);
+  const std::vector<double> readings = readings_in(table, column);
+  for (std::size_t row = 0; row < readings.size(); ++row)
+    seats.emplace_back(readings[row], table.rows[row].line);
+  if (!is_vouched_for(table, column, options)) refuse_stale_readings(table, column, readings);
   for (const std::size_t other : table.unread) {
+    if (counts_seats(table, column, other)) {
+      table.ask(table.describe(other) + " may count seats, but each row is one seat",
+                "Repeat each row by its count, or add " + vouching_for(table, other) + ".");
+    }
     if (!names_sources(table, column, other)) continue;
     table.ask(table.describe(other) + " may name another quantity, network or cell in some rows",
               R"(Pick one with where = { HEADING = "VALUE" }, or pool them with )" +

@@ -1,6 +1,5 @@
 // Finds the lost packets from the sequence numbers of those that arrived (RFC 3550, appendix A.1).
 #include <bit>
-#include <cmath>
 #include <set>
 
 #include "core/scenario/tables/left_out.h"

@@ -1,5 +1,4 @@
 // Holds every line of a table against the shape of its rows, so that none is misread or dropped.
-#include <algorithm>
 
 #include "core/base/error.h"
 #include "core/scenario/tables/table.h"

@@ -3,9 +3,7 @@
 
 #include "core/coding/plan.h"
 #include "core/scenario/tables/clock.h"
-#include "core/scenario/tables/median.h"
 #include "core/scenario/tables/summaries.h"
-#include "core/scenario/tables/table.h"
 #include "core/scenario/tables/written_times.h"
 
 namespace layercast::inline scenario {
@@ -53,7 +51,8 @@ static void refuse_tiny_sizes(const Table& table, const std::vector<std::size_t>
     if (!mentions(table.label(column), R"(^\W*(layer)?[\W\d]*$)"))
       words.append(table.label(column)) += '\n';
   }
-  bool has_words = false, has_unit = false;
+  const auto is_name = [&](std::size_t column) { return is_word(table.cell(0, column)); };
+  bool has_words = std::ranges::any_of(table.unread, is_name), has_unit = false;
   for (std::string_view rest = words; !rest.empty();) {
     const std::string_view line = take_line(rest).substr(0, 1024);
     if (mentions(line, R"((^|[^a-z])(bytes?|octets?)\b)")) return;
@@ -185,9 +184,8 @@ static bool are_round(const LayerSizes& row) {
 // Without the segments' numbers, the rest must show that each row is one segment.
 static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>& sizes,
                               const std::vector<double>& bytes) {
-  std::vector<std::vector<std::int64_t>> values;
-  values.reserve(sizes.size());
-  for (const LayerSizes& row : sizes) values.emplace_back(row.begin(), row.end());
+  const auto values =
+      each_of<Values>(sizes, [](auto row) { return Values(row.begin(), row.end()); });
   if (const auto sums = rows_of_sums(values, 0); !sums.empty())
     table.refuse("sums up the others; remove it. " + kIfSegments, sums.front());
 
@@ -294,8 +292,7 @@ static void refuse_other_durations(const Table& table, std::size_t column, doubl
 static void refuse_other_times(const Table& table, const std::vector<double>& bytes,
                                double segment_ms) {
   std::vector<PlacedRow> rows;
-  rows.reserve(bytes.size());
-  for (const double size : bytes) rows.push_back({1.0 * rows.size(), size == 0});
+  while (rows.size() < bytes.size()) rows.push_back({1.0 * rows.size(), bytes[rows.size()] == 0});
   const std::optional<RowClock> clock = read_clock(
       table, rows, rows.size(), {.format = TraceFormat::kSegments, .interval_ms = segment_ms});
   if (!clock || (clock->skipped.empty() && (clock->is_time || clock->pause < 2))) return;

@@ -1,11 +1,7 @@
 // Video is not sent evenly. Between two key frames, an outage takes fewer packets than its share of
 // a row of counts. So lost packets last as long as they would at the sender's slow pace.
-#include <algorithm>
-#include <cmath>
-#include <span>
 
-#include "core/scenario/tables/late_counts.h"
-#include "core/scenario/tables/median.h"
+#include "core/scenario/tables/intervals.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -23,10 +19,7 @@ bool differ(double rate, double other) {
 // 0 if the rows are too few to tell.
 double lower_quartile(Rows rows, double (*figure)(const TimedCounts*)) {
   constexpr std::size_t kFewest = 3;
-  if (rows.size() < kFewest) return 0;
-  std::vector<double> values(rows.size());
-  std::ranges::transform(rows, values.begin(), figure);
-  return median(values, 0.25);
+  return rows.size() < kFewest ? 0 : median(each_of(rows, figure), 0.25);
 }
 
 // What a row holds beyond the quiet rows on both sides may be one key frame.

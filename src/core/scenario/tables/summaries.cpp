@@ -1,11 +1,6 @@
 #include "core/scenario/tables/summaries.h"
 
-#include <algorithm>
 #include <array>
-#include <cmath>
-#include <numeric>
-
-#include "core/scenario/tables/median.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -57,8 +52,6 @@ bool is_statistic(const std::string& number, std::vector<double> values) {
                  std::sqrt(squares / count), std::sqrt(squares / (count - 1))},
       [&](double statistic) { return std::abs(statistic - value_of(number)) <= slack; });
 }
-
-using Values = std::vector<std::int64_t>;
 
 struct Sum {
   std::vector<double> columns;

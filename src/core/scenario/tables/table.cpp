@@ -2,7 +2,6 @@
 
 #include <csv.h>
 
-#include <cmath>
 #include <regex>
 
 #include "core/base/error.h"
@@ -383,17 +382,13 @@ std::int64_t Table::whole(std::size_t row, std::size_t column, bool may_be_negat
 }
 
 std::vector<double> Table::numbers(std::size_t column) const {
-  std::vector<double> numbers;
-  for (const Row& row : rows) numbers.push_back(value_of(cell(row, column)));
-  return numbers;
+  return each_of(rows, [&](const Row& row) { return value_of(cell(row, column)); });
 }
 
-std::vector<double> Table::steps(std::size_t column, std::size_t lag) const {
+std::vector<double> Table::steps(std::size_t column) const {
   std::vector<double> steps = numbers(column);
-  for (std::size_t row = lag; row < steps.size(); ++row)
-    steps[row - lag] = steps[row] - steps[row - lag];
-  steps.resize(steps.size() - std::min(lag, steps.size()));
-  return steps;
+  std::adjacent_difference(steps.begin(), steps.end(), steps.begin());
+  return {steps.begin() + !steps.empty(), steps.end()};
 }
 
 std::map<std::string_view, std::size_t> Table::tally(std::size_t column, std::size_t most) const {
@@ -412,9 +407,8 @@ double Table::turns(std::size_t column, std::size_t lag) const {
 }
 
 bool Table::rises(std::size_t column, std::size_t lag) const {
-  std::int64_t lead = 0;
-  for (const double step : steps(column, lag)) lead += (step > 0) - 4 * (step < 0);
-  return lead > 1;
+  const auto [up, down] = rises_and_falls(numbers(column), lag);
+  return up - 4 * down > 1;
 }
 
 std::optional<std::size_t> Table::find(std::string_view name) const {

@@ -3,13 +3,14 @@
 
 #include <fmt/ranges.h>
 
-#include <cmath>
 #include <map>
+#include <span>
 #include <utility>
 
 #include "core/base/ranges.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/scenario.h"
+#include "core/scenario/tables/figures.h"
 #include "core/scenario/tables/headings.h"
 #include "core/scenario/wording.h"
 
@@ -55,8 +56,7 @@ struct Table {
   std::string_view cell(const Row& row, std::size_t column, std::size_t most = 1) const;
   std::int64_t whole(std::size_t row, std::size_t column, bool may_be_negative = false) const;
   std::vector<double> numbers(std::size_t column) const;  // By value_of().
-  // For each row that has one `lag` rows before it, by how much it is above that.
-  std::vector<double> steps(std::size_t column, std::size_t lag = 1) const;
+  std::vector<double> steps(std::size_t column) const;    // From each row to the next.
   // How many rows have each cell. It gives up at the first beyond the `most`.
   std::map<std::string_view, std::size_t> tally(std::size_t column, std::size_t most = -1) const;
   // The share of rows that have the cell of `lag` rows before, and not that of the row before.
@@ -156,6 +156,7 @@ struct RowCounts {
 
 // What an empty row or flag stands for.
 enum class EmptyRow { kLost, kReceived, kNothing };
+inline const std::string kEmptyKey = R"(empty = "lost", "received" or "nothing" (--empty))";
 
 // What a row of counts has received beyond the packets that were sent in it.
 enum class Surplus { kLate, kDuplicates };
@@ -199,12 +200,14 @@ struct TraceOptions {
   bool scatters_losses = false;  // Of counts: evenly over their row, and not as one outage.
 };
 
-// The first and last value of a file's clock or numbers, and the step of one interval.
+// The first and last of a file's times, in ms, or of its numbers.
 struct Stretch {
-  double first = NAN, last = NAN, step = 1;
+  double first = NAN, last = NAN;
 };
 
 struct TraceFile {
+  bool arrived(std::size_t at) const { return !packets[at].empty() && !lost[packets[at].begin]; }
+
   std::vector<std::uint8_t> lost;  // The replay: 1 for each packet lost. Never empty.
   std::string column;              // What was read, in words.
   double intervals = 0;            // How long it lasts. 0 for counts without a row.
@@ -224,6 +227,9 @@ struct TraceFile {
   Stretch times, numbers;
 };
 
+// A file of one column needs no `name`. Of a trace's keys, it takes `where`, `empty` and `skips`.
+SeatMap read_seats_table(const TableFile& file, const std::optional<std::string>& name,
+                         TraceOptions options = {});
 TraceFile read_trace_table(const TableFile& file, const TraceOptions& options);
 TraceFile read_sequence(const Table& table, std::size_t column, const TraceOptions& options);
 TraceFile read_counts(Table& table, const TraceOptions& options);

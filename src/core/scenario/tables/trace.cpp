@@ -1,10 +1,7 @@
 // Settles a trace's rows and columns, and reads flags.
-#include <cmath>
 
 #include "core/scenario/tables/left_out.h"
-#include "core/scenario/tables/marks.h"
 #include "core/scenario/tables/summaries.h"
-#include "core/scenario/tables/table.h"
 
 namespace layercast::inline scenario {
 
@@ -69,9 +66,7 @@ static TraceFile read_packets(Table& table, const TraceOptions& options) {
     const std::size_t begin = lost.size();
     if (cell.empty()) {
       if (!options.empty)
-        table.refuse(
-            R"(expected only 0 and 1; say what no flag is with empty = "lost", "received" or "nothing" (--empty))",
-            row);
+        table.refuse("expected only 0 and 1; say what no flag is with " + kEmptyKey, row);
       if (options.empty != EmptyRow::kNothing) lost.push_back(options.empty == EmptyRow::kLost);
     } else if (table.headings.size() == 1 && cell.find_first_not_of("01") == cell.npos) {
       for (const char digit : cell) lost.push_back((digit == '1') == one_is_lost);
@@ -94,8 +89,8 @@ static TraceFile read_packets(Table& table, const TraceOptions& options) {
     return (flag == 1) == one_is_lost ? RowFate::kLost : RowFate::kArrived;
   });
   if (is_packed) trace.packets.clear();  // No row is a packet.
-  std::vector<bool> arrived;
-  for (const Range own : trace.packets) arrived.push_back(!own.empty() && lost[own.begin] == 0);
+  std::vector<bool> arrived(trace.packets.size());
+  for (std::size_t row = 0; row < arrived.size(); ++row) arrived[row] = trace.arrived(row);
   for (const std::size_t other : table.unread) refuse_marks(table, other, arrived, options.format);
   return trace;
 }

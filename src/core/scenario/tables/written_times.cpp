@@ -1,12 +1,9 @@
 #include "core/scenario/tables/written_times.h"
 
-#include <algorithm>
 #include <bit>
 #include <chrono>
-#include <cmath>
 #include <set>
 
-#include "core/scenario/tables/median.h"
 #include "core/scenario/tables/table.h"
 
 namespace layercast::inline scenario {
@@ -171,6 +168,8 @@ std::optional<CellTime> read_cell(std::string_view cell) {
   if (!has_digits(cell)) return CellTime();
   if (cell.size() > kLongestTime) return std::nullopt;
   if (const auto number = to_number<double>(cell)) return CellTime{*number};
+  // A file's name may hold a number, but `.m4s` is no four seconds.
+  if (cell.size() > 4 && cell.end()[-4] == '.' && cell.end()[-3] >= 'A') cell.remove_suffix(4);
   cell = without_zone(cell);
   if (const auto time = with_colons(cell)) return time;
   take(cell, cell.find_first_of("0123456789.-"));  // As in t=12.5.
@@ -285,15 +284,17 @@ void unwrap(WrittenTimes& times, Spelling spelling, bool may_wrap) {
                                     : spelling == Spelling::kTwoParts
                                         ? std::vector{kDay / 120, kDay / 60, kHour}
                                         : turns_of_numbers(times.values, may_wrap);
-  double last = NAN, added = 0;
+  double last = NAN, added = 0, last_turn = 0;
   for (double& value : times.values) {
     if (std::isnan(value)) continue;
     const double step = value - std::exchange(last, value);
     const auto turn = std::ranges::find_if(turns, [&](double length) {
       return step < 0 && step + length > 0 && step + length <= std::max(length / 4, 1.0);
     });
-    if (turn != turns.end()) added += *turn;
-    if (turn != turns.end() && spelling == Spelling::kNumber) times.turn = *turn;
+    if (turn != turns.end()) added += last_turn = *turn;
+    if (spelling == Spelling::kNumber) times.turn = last_turn;
+    // Rows that are out of order cross a turn, such as midnight, both ways.
+    if (step < last_turn && step > std::max(0.99 * last_turn, 0x1p9)) added -= last_turn;
     value += added;
   }
 }

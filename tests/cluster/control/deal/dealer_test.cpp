@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "cluster/control/sizing/sizing.h"
+#include "cluster/control/deal/local_run.h"
 #include "cluster/standins/rules.h"
 #include "core/base/random.h"
 
@@ -18,7 +18,9 @@ class Dealer : public testing::Test {
   void add_machines(std::uint32_t count, double cores, double phones_per_core,
                     std::uint32_t hosts_each = 1) {
     for (std::uint32_t i = 0; i < count; ++i) {
-      machines.push_back({{cores, {{20us, 1 / phones_per_core}}, std::to_string(phones_per_core)}});
+      machines.push_back({{cores,
+                           {{from_seconds(1 / phones_per_core), 1 / phones_per_core}},
+                           std::to_string(phones_per_core)}});
       while (machines.back().hosts.size() < hosts_each) machines.back().hosts.push_back(hosts++);
     }
   }
@@ -194,14 +196,28 @@ TEST_F(Dealer, GivesNoPhonesToAMachineThatItsReceiversWouldFill) {
   EXPECT_GE(dealing.phones_that_fit, 3000);
 }
 
-TEST_F(Dealer, TakesFewerReceiversOnlyIfTheyHoldEachOtherUp) {
+TEST_F(Dealer, TakesFewerReceiversOnlyIfTheCrowdDoesNotFit) {
   add_machines(1, 3, 50);
-  Scenario scenario{.budget = 1000, .groups = {{.name = "all", .phones = 2000}}};
+  Scenario scenario{.budget = 1000, .groups = {{.name = "all", .phones = 100}}};
   scenario.spread_ms = 950;
   machines[0].speed.costs.receiver.block = 700us;
   EXPECT_EQ(best_receivers_per_host(scenario, 1, 40, machines), 40);
   machines[0].speed.costs.dearest_phone = 23ms;
   EXPECT_EQ(best_receivers_per_host(scenario, 1, 40, machines), 3);
+}
+
+TEST_F(Dealer, NoTimingSwaysTheReceiversOfACrowdThatDoesNotFit) {
+  const Scenario scenario{.budget = 1000, .groups = {{.name = "all", .phones = 100'000'000}}};
+  for (const auto& [cores, hosts_each, expected] :
+       {std::tuple(2, 3, 1), {1, 1, 1}, {8, 2, 4}, {32, 2, 21}, {64, 1, 40}}) {
+    machines.clear();
+    hosts = 0;
+    add_machines(1, cores, 20'000, hosts_each);
+    for (Duration block = 10us; block < 5ms; block *= 2) {
+      machines[0].speed.costs.receiver.block = block;
+      EXPECT_EQ(best_receivers_per_host(scenario, hosts, 40, machines), expected) << cores;
+    }
+  }
 }
 
 // V62
@@ -291,14 +307,33 @@ TEST_F(Dealer, WithStandInsAMachineThatWasTimedAsSlowIsNoFullerThanOthers) {
     EXPECT_NEAR(1.0 * dealt.seats(host) / dealing.rooms[host].phones, 5e6 / all_room(), 0.01);
 }
 
-TEST_F(Dealer, FromTenMachinesOnItFillsFourFifthsOfTheirRoom) {
+TEST_F(Dealer, WithStandInsNoMachineKeepsTheLuckOfItsTiming) {
+  choice = {StandInUse::kAuto};
+  add_machines(20, 6, 40'000);
+  for (ClusterMachine& machine : machines) machine.speed.costs.phone.yardstick = 25us;
+  machines[0].speed.costs.phone = {12us, 12e-6, 12us};
+  machines[1].speed.costs.phone = {22us, 22e-6, 25us};
+  machines[2].speed.costs.phone = {22us, 22e-6, 22us};
+  machines[3].speed.costs.phone = {30us, 30e-6, 25us};
+  const PhoneAssignment dealt = deal(2'000'000);
+  const auto against_the_usual = [&](std::uint32_t host) {
+    return 1.0 * dealt.seats(host) / dealt.seats(19);
+  };
+  EXPECT_NEAR(against_the_usual(0), 1.25, 0.03);
+  EXPECT_NEAR(to_seconds(dealing.rooms[0].yardstick), 20e-6, 1e-8);
+  EXPECT_NEAR(against_the_usual(1), 1, 0.03);
+  EXPECT_NEAR(against_the_usual(2), 25.0 / 22, 0.03);
+  EXPECT_NEAR(against_the_usual(3), 25.0 / 30, 0.03);
+}
+
+TEST_F(Dealer, FromTenMachinesOnItFillsFourFifthsOfTheRoomThatTheyTrust) {
   choice = {StandInUse::kAuto};
   add_machines(9, 4, 20'000);
   while (machines.size() < 120) {
     add_machines(1, 4, 20'000);
     deal(20'000'000);
     const double fitted = dealing.phones_that_fit * dealing.sure_share;
-    EXPECT_GE(fitted, 0.8 * all_room()) << hosts;
+    EXPECT_GE(fitted, 0.8 * StandInRules().trust * all_room()) << hosts;
     deal(fitted);
     EXPECT_GE(dealing.phones_that_fit, fitted) << hosts;
   }
@@ -325,7 +360,8 @@ TEST_F(Dealer, AnAcceptedCrowdOutlivesAnyLossOfTheChosenShare) {
     double spare = 0;
     for (std::uint32_t index = 0; index < count; ++index) {
       for (const std::uint32_t host : machines[index].hosts) {
-        const double offered = std::floor(StandInRules().fill * dealing.rooms[host].phones);
+        const double offered =
+            std::floor(StandInRules().fill * StandInRules().trust * dealing.rooms[host].phones);
         EXPECT_LE(dealt.seats(host), offered) << seed;
         spare += (index < lost ? 0 : offered) - dealt.seats(host);
       }
@@ -338,7 +374,7 @@ TEST_F(Dealer, OfAFewMachinesOneMayBeLostAndAnotherTimedByLuck) {
   choice = {StandInUse::kAuto};
   add_machines(2, 1, 20'000);
   deal(100'000);
-  EXPECT_NEAR(dealing.phones_that_fit / all_room(), 0.475, 0.001);
+  EXPECT_NEAR(dealing.phones_that_fit / all_room(), 0.4275, 0.001);
   EXPECT_DOUBLE_EQ(dealing.sure_share, 0.5);
   EXPECT_THAT(dealing.limit, testing::HasSubstr("1 of its 2 machines lost"));
 
@@ -360,6 +396,15 @@ TEST_F(Dealer, TheCrowdFittedToTwoUnequalMachinesFollowsTheirRoomAndHasAHeadStar
   EXPECT_EQ(dealing.extra_head_start, 0s);
 }
 
+TEST_F(Dealer, ACrowdFittedToTwoCoresStillFitsAtHalfTheirSpeed) {
+  add_machines(1, 2, 20'000);
+  deal(1'000'000);
+  const double fitted = dealing.phones_that_fit * dealing.sure_share;
+  machines[0].speed.costs.phone.cores *= 2;
+  deal(1'000'000);
+  EXPECT_NEAR(dealing.phones_that_fit, fitted, fitted / 100);
+}
+
 TEST_F(Dealer, OneMachineCannotSurviveItsLossButItsHostsCan) {
   add_machines(1, 32, 20'000, 100);
   choice = {StandInUse::kAuto, 0.33};
@@ -370,7 +415,7 @@ TEST_F(Dealer, OneMachineCannotSurviveItsLossButItsHostsCan) {
   choice.when = StandInUse::kAlways;
   deal(1'000'000);
   EXPECT_NEAR(dealing.phones_that_fit / all_room(), 0.95 * 0.67, 0.001);
-  EXPECT_EQ(dealing.sure_share, kSureShare);
+  EXPECT_EQ(dealing.sure_share, sure_share(32));
 }
 
 }  // namespace

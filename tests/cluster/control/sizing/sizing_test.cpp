@@ -1,8 +1,8 @@
-#include "cluster/control/sizing/sizing.h"
-
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "cluster/control/deal/local_run.h"
+#include "cluster/control/sizing/run_limits.h"
 #include "core/base/error.h"
 #include "core/base/random.h"
 #include "core/scenario/load.h"
@@ -22,18 +22,49 @@ Scenario crowd_of(std::uint32_t phones) {
   return {.budget = 2500, .groups = {{.name = "all", .phones = phones}}};
 }
 
-// In a segment of a second.
-PhoneCost phone_of(Duration cpu) { return {cpu, to_seconds(cpu)}; }
+PhoneCost phone_of(Duration cpu, Duration segment = 1s) { return {cpu, 1.0 * cpu / segment}; }
 
-TEST(Sizing, UsesFewProcessesForALightLoadAndNearlyOneACoreForAHeavyOne) {
+TEST(Sizing, UsesFewProcessesForALightLoadAndMoreThanOneACoreForAHeavyOne) {
   const Machine machine{32, kPlentyOfMemory};
   const Sizing light = size_for(machine, crowd_of(1000), {phone_of(20us)}, {});
   EXPECT_EQ(light.hosts * light.receivers_per_host, 2);
   EXPECT_GE(light.phones_that_fit, 1000);
 
   const Sizing heavy = size_for(machine, crowd_of(1'000'000), {phone_of(20us)}, {});
-  EXPECT_EQ(heavy.hosts * heavy.receivers_per_host, 30);
+  EXPECT_EQ(heavy.hosts * heavy.receivers_per_host, 42);
   EXPECT_GE(heavy.phones_that_fit, 1'000'000);
+}
+
+TEST(Sizing, FillsALargeMachineMoreThanASmallOne) {
+  const auto filled = [](double cores) {
+    const Sizing sizing =
+        size_for({cores, kPlentyOfMemory}, crowd_of(100'000'000), {phone_of(20us)}, {});
+    return sizing.phones_that_fit * sizing.sure_share * 20e-6 / cores;
+  };
+  EXPECT_NEAR(filled(8), 0.46, 0.01);
+  EXPECT_NEAR(filled(16), 0.54, 0.01);
+  EXPECT_NEAR(filled(32), 0.735, 0.01);
+  EXPECT_NEAR(filled(256), 0.745, 0.01);
+}
+
+// The quickest trial and the dearest rehearsal, with its nodes, on one kind of rented machine. See
+// journal/bugs/Z2700-sized-in-a-quick-spell.md.
+TEST(Sizing, ACrowdThatWasFittedInAQuickSpellKeepsPaceInASlowOne) {
+  const Machine machine{32, kPlentyOfMemory};
+  const Sizing sizing = size_for(machine, crowd_of(20'000'000), {phone_of(31'400ns)}, {});
+  const double fitted = sizing.phones_that_fit * sizing.sure_share;
+  EXPECT_LT(fitted * phone_of(41'900ns).cores, machine.cores);
+}
+
+TEST(Sizing, ACrowdThatFitsOnlyWithABacklogHasTheHeadStartForIt) {
+  Scenario scenario = crowd_of(2500);
+  scenario.segment_ms = scenario.deadline_ms = 100;
+  Costs costs{.phone = phone_of(100us, 100ms)};
+  EXPECT_LT(size_for({2, kPlentyOfMemory}, scenario, costs, {}).phones_that_fit, 2500);
+  costs.phone.cores /= 20;
+  const Sizing sizing = size_for({2, kPlentyOfMemory}, scenario, costs, {});
+  EXPECT_GT(sizing.phones_that_fit, 4 * 2500);
+  EXPECT_EQ(sizing.extra_head_start, 1s);
 }
 
 TEST(Sizing, GivesOnlyAHeavyCrowdASecondForItsBacklog) {
@@ -64,7 +95,8 @@ TEST(Sizing, NamesACrowdThatFitsASmallMachine) {
       size_for(machine, crowd_of(40000), {phone_of(100us)}, {}).phones_that_fit;
   EXPECT_GT(fit, 10000);
   EXPECT_LT(fit, 20000);
-  EXPECT_GE(size_for(machine, crowd_of(fit), {phone_of(100us)}, {}).phones_that_fit, fit);
+  const std::uint32_t even = fit / 2 * 2;  // Each host has whole phones.
+  EXPECT_GE(size_for(machine, crowd_of(even), {phone_of(100us)}, {}).phones_that_fit, even);
 }
 
 TEST(Sizing, CountsOnlyTheCoresThatTheChosenReceiversCanUse) {
@@ -79,7 +111,7 @@ TEST(Sizing, CarriesTheSameCrowdWhateverTheSpreadAndTheDeadline) {
     scenario.deadline_ms = deadline_ms;
     return size_for({32, kPlentyOfMemory}, scenario, {phone_of(20us)}, {}).phones_that_fit;
   };
-  EXPECT_NEAR(fit(0, 1000), 1'200'000, 1);
+  EXPECT_NEAR(fit(0, 1000), 1'453'310, 1);
   EXPECT_EQ(fit(950, 1000), fit(0, 1000));
   EXPECT_EQ(fit(0, 100), fit(0, 1000));
   EXPECT_EQ(fit(0, 9000), fit(0, 1000));
@@ -145,7 +177,7 @@ TEST(Sizing, GivesAHostNoMoreReceiversThanItCanRestartInTwoSegments) {
   const Machine machine{256, kPlentyOfMemory};
   Scenario scenario = crowd_of(10'000'000);
   scenario.segment_ms = 100;
-  const Costs costs{.phone = phone_of(20us), .receiver = {.start = {.fork = 2ms}}};
+  const Costs costs{.phone = phone_of(20us, 100ms), .receiver = {.start = {.fork = 2ms}}};
   const Sizing usual = size_for(machine, scenario, costs, {});
   EXPECT_LT(usual.receivers_per_host, 100);
   EXPECT_GT(usual.phones_that_fit, 0);
@@ -207,7 +239,8 @@ TEST(Sizing, ChargesShortSegmentsForTheirCommitsAndReports) {
     Scenario scenario = crowd_of(100'000);
     scenario.budget = 20;
     scenario.segment_ms = segment_ms;
-    return size_for({cores, kPlentyOfMemory}, scenario, {phone_of(segment_ms * 100ns)}, {});
+    return size_for({cores, kPlentyOfMemory}, scenario,
+                    {phone_of(segment_ms * 100ns, segment_ms * 1ms)}, {});
   };
   EXPECT_NEAR(size(2, 100).phones_that_fit, size(2, 1000).phones_that_fit - 2405, 50);
   EXPECT_EQ(size(2, 2).phones_that_fit, 0);
@@ -236,7 +269,8 @@ TEST(Sizing, ChargesEveryHostForShortSegments) {
     Scenario scenario = crowd_of(100);
     scenario.budget = 20;
     scenario.segment_ms = segment_ms;
-    return size_for({4, kPlentyOfMemory}, scenario, {phone_of(segment_ms * 100ns)}, {hosts, 1})
+    return size_for({4, kPlentyOfMemory}, scenario,
+                    {phone_of(segment_ms * 100ns, segment_ms * 1ms)}, {hosts, 1})
         .phones_that_fit;
   };
   EXPECT_GE(fit(2, 20), 100);
@@ -272,7 +306,7 @@ TEST(Sizing, OnlySegmentsPastPlanAheadCostPlanningOnAir) {
         load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
                        .settings = {"video.layer_packets=[2,2,2,2]", "budget=200", setting}})
             .scenario;
-    return measure_costs({2, kPlentyOfMemory}, Planner(scenario), 2).planning;
+    return measure_here(Planner(scenario), {}).planning;
   };
   EXPECT_EQ(planning_with("segments=2"), 0s);
   EXPECT_GT(planning_with("video.variation=0"), 0s);
@@ -330,7 +364,7 @@ TEST(Sizing, MeasuresACrowdThatKeepsEveryCoreBusy) {
       load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
                      .settings = {"video.layer_packets=[2,2,2,2]", "budget=200", "deadline_ms=10"}})
           .scenario;
-  EXPECT_GT(measure_costs({2.5, kPlentyOfMemory}, Planner(scenario), 8).phone.cpu, 0s);
+  EXPECT_GT(measure_here(Planner(scenario), {2, 4}).phone.cpu, 0s);
 }
 
 TEST(Sizing, RefusesOnlyRunsWhosePlansWouldOverfillTheStore) {
@@ -403,11 +437,11 @@ TEST(Sizing, LeavesStandInsRoomForTheHostsThatMayBeLost) {
     return size_for({32, kPlentyOfMemory}, crowd_of(2'000'000), {phone_of(20us)}, {99, 1, choice});
   };
   EXPECT_THAT(size({StandInUse::kAuto}).rooms, testing::IsEmpty());
-  EXPECT_EQ(size({StandInUse::kAlways}).phones_that_fit, size({}).phones_that_fit);
+  EXPECT_EQ(size({StandInUse::kAlways, 0}).phones_that_fit, size({}).phones_that_fit);
   const Sizing third = size({StandInUse::kAlways, 0.33});
   ASSERT_EQ(third.rooms.size(), 99);
   EXPECT_NEAR(third.phones_that_fit, 66 * 0.95 * third.rooms[0].phones, 66);
-  EXPECT_NEAR(99 * 0.8 * third.rooms[0].phones, size({}).phones_that_fit, 99);
+  EXPECT_NEAR(99 * usable_share(32) * third.rooms[0].phones, size({}).phones_that_fit, 99);
   EXPECT_THAT(third.limit, HasSubstr("33 of its 99 hosts"));
 }
 

@@ -171,6 +171,27 @@ TEST(Recovery, OfTwoProcessesOfOneNameOneStandsAsideAndNeverBoth) {
   EXPECT_FALSE(is_aside({1, 0}, {1, 9}, {1, 9}));
 }
 
+TEST(Recovery, MembersStartEtcdInOrderAndNobodyWaitsForOneThatIsGone) {
+  Members members;
+  for (std::uint32_t index = 0; index < kStores; ++index) {
+    members[index] = {.incarnation = index + 1,
+                      .phase = Phase::kBootstrapping,
+                      .config = ClusterConfig{{1, 2, 3}, 7, {0}}};
+  }
+  const auto turns = [&] {
+    return std::array{has_turn_to_start(members, 0), has_turn_to_start(members, 1),
+                      has_turn_to_start(members, 2)};
+  };
+  EXPECT_THAT(turns(), testing::ElementsAre(true, false, false));
+  members[0]->has_started = true;
+  members[0] = parse_member_state(serialize(*members[0]));
+  EXPECT_THAT(turns(), testing::ElementsAre(true, true, false));
+  members[1]->incarnation = 9;
+  EXPECT_TRUE(has_turn_to_start(members, 2));
+  members[1].reset();
+  EXPECT_TRUE(has_turn_to_start(members, 2));
+}
+
 TEST(Recovery, EveryLedgerThatHasVotedIsASourceAndTheNewestComesFirst) {
   const auto sources = [](std::uint64_t a, std::uint64_t b, std::uint64_t c) {
     return config_to_sign({MemberState{1, Phase::kWaiting, a}, MemberState{2, Phase::kWaiting, b},

@@ -21,7 +21,7 @@ TEST(LongHeader, IsRefusedIfItHasTheBitsOfTwoCodes) {
                                   {GroupedRows{2}, kRepeated},
                                   {RoundRows{2}, kBinary},
                                   {RoundRows{2}, kGroups},
-                                  {ShuffledRows{2}, kRepeated}}) {
+                                  {DrawnRows{{2}}, kRepeated}}) {
     Bytes packet(kSlotHeadBytes + 10);
     write_long_header(head_of(rows, {}), packet);
     const auto survives = [&] {
@@ -62,14 +62,12 @@ TEST(LongHeader, IsRefusedIfItNamesWhatCannotExist) {
   EXPECT_FALSE(survives([](LabelledHeader& h) { kAsXorRow(h), h.header.rows = RoundRows{6}; }));
   EXPECT_FALSE(survives([](LabelledHeader& h) { kAsXorRow(h), h.label.version = 2; }));
   static constexpr auto kAsShuffled = [](LabelledHeader& h) {
-    h.header.rows = ShuffledRows{2};
+    h.header.rows = DrawnRows{{2}};
     h.header.role = {PacketKind::kXor, 0xffffff};
   };
   EXPECT_TRUE(survives(kAsShuffled));
-  EXPECT_FALSE(
-      survives([](LabelledHeader& h) { kAsShuffled(h), h.header.rows = ShuffledRows{0}; }));
-  EXPECT_FALSE(
-      survives([](LabelledHeader& h) { kAsShuffled(h), h.header.rows = ShuffledRows{6}; }));
+  EXPECT_FALSE(survives([](LabelledHeader& h) { kAsShuffled(h), h.header.rows = DrawnRows{{0}}; }));
+  EXPECT_FALSE(survives([](LabelledHeader& h) { kAsShuffled(h), h.header.rows = DrawnRows{{6}}; }));
   EXPECT_FALSE(survives([](LabelledHeader& h) { kAsXorRow(h), h.label.version = 5; }));
   EXPECT_FALSE(survives([](LabelledHeader& h) { kAsShuffled(h), h.label.version = 3; }));
   EXPECT_FALSE(survives([](LabelledHeader& h) { kAsShuffled(h), h.label.version = 5; }));

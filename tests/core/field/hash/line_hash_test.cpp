@@ -66,10 +66,14 @@ struct Input {
   }
 
   Wide by(const LineHash& hash, std::size_t strip_lines = 2) const {
+    return Input(*this).with_sums(hash, strip_lines, {});
+  }
+
+  Wide with_sums(const LineHash& hash, std::size_t strip_lines, const Sums& beside) {
     HashState state{};
     for (std::size_t line = 0; line < lines; line += strip_lines) {
-      hash.absorb(&bytes[line * kCacheLine], places, std::min(strip_lines, lines - line), key,
-                  state);
+      hash.absorb({&bytes[line * kCacheLine], places, line, std::min(strip_lines, lines - line)},
+                  key, state, beside);
     }
     return wide(hash.finish(key, state));
   }
@@ -95,6 +99,54 @@ TEST(LineHash, EveryLoopGivesTheDefinedValueInStripsOfAnyWidth) {
               << hash->name << ", " << packets << " packets of " << lines << " by " << width;
         }
       }
+    }
+  }
+}
+
+TEST(LineHash, TakesBlankBytesAsZeros) {
+  Random random(Stream::kLayerBytes, {});
+  for (std::uint32_t first_lane = 0; first_lane < 38; ++first_lane) {
+    Input input(random, 3, 10);
+    Input cleared = input;
+    for (std::uint32_t i = 0; i < 6; ++i) {
+      Blank& blank = input.key.blanks.emplace_back(Blank{i % 3, first_lane + i / 2});
+      for (int byte = 0; byte < 5; ++byte) {
+        const std::size_t at = blank.lane * sizeof(HashLane) + random.below(sizeof(HashLane));
+        blank.bits[at % kCacheLine] = 0xff;
+        cleared.bytes[cleared.places[blank.packet] + at] = 0;
+      }
+    }
+    const Wide defined = cleared.by_definition();
+    for (const LineHash* hash : usable_line_hashes()) {
+      for (const std::size_t width : {1, 2, 3, 10})
+        ASSERT_TRUE(input.by(*hash, width) == defined) << hash->name << ", lane " << first_lane;
+    }
+  }
+}
+
+// Each sum takes the one before it, and all go to packets that are not hashed.
+TEST(LineHash, DoesAnyNumberOfSumsMeanwhile) {
+  Random random(Stream::kLayerBytes, {});
+  for (int trial = 0; trial < 100; ++trial) {
+    const std::size_t hashed = 1 + random.below(20);
+    const std::size_t terms = 1 + random.below(6);
+    Input input(random, hashed + random.below(15), 1 + random.below(10));
+    AlignedBytes expected = input.bytes;
+    std::vector<Place> program;
+    for (std::size_t output = hashed; output < input.places.size(); ++output) {
+      Bytes sum(input.lines * kCacheLine);
+      for (std::size_t term = 0; term < terms; ++term) {
+        program.push_back(input.places[term == 0 ? output - 1 : random.below(output)]);
+        for (std::size_t i = 0; i < sum.size(); ++i) sum[i] ^= expected[program.back() + i];
+      }
+      std::ranges::copy(sum, &expected[program.emplace_back(input.places[output])]);
+    }
+    input.places.resize(hashed);
+    const Wide defined = input.by_definition();
+    for (const LineHash* hash : usable_line_hashes()) {
+      Input used = input;
+      ASSERT_TRUE(used.with_sums(*hash, 1 + random.below(10), {program, terms}) == defined);
+      ASSERT_TRUE(used.bytes == expected) << hash->name << ", trial " << trial;
     }
   }
 }

@@ -84,7 +84,7 @@ TEST(BadDraw, OfShuffledRowsFailsNoMorePairsOfRealPhonesThanItsClump) {
     scenario.spread_ms = 0;
     scenario.coding = {.scheme = Scheme::kSystematic, .packets = {packets}};
     const std::vector<Bytes> layers = read_layers(scenario, 0);
-    const LayerAllocation layer{60, packets, shuffled_code(60, packets)};
+    const LayerAllocation layer{60, packets, shuffled_code(60, packets, 2)};
     ASSERT_TRUE(layer.has_count_law());
     Plan plan{.run = 1,
               .packet_bytes = scenario.packet_bytes,

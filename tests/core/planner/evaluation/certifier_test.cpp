@@ -159,7 +159,7 @@ TEST(Certifier, NeverPassesXorRowsThatFailTooOften) {
     const std::vector<double> counts = exact_counts({block.phone(), 0}, block.slots);
     double failure = 0;
     for (std::int64_t spare = -400; const double chance : counts)
-      failure += chance * ShuffledCode().failure(400, spare++);
+      failure += chance * shuffled(400, packets).failure_by_count(spare++);
     ASSERT_GT(failure, 1.3 * OneLayer({400, packets}, fades(0.03, 1)).bound(1)) << packets;
     EXPECT_NEAR(block.bound(0.7 * failure) / failure, 1, 1e-3) << packets;
     EXPECT_NEAR(block.bound(2 * failure) / failure, 1, 1e-3) << packets;

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "core/coding/code_record.h"
+#include "core/coding/codes/shuffled_rule.h"
 #include "core/planner/measures.h"
 #include "core/planner/report/advice.h"
 #include "core/planner/report/assessment.h"
@@ -24,7 +24,7 @@ TEST(CodeChoice, FindsCheapRowsAtEveryBudgetFromTheSmallestUp) {
     const Assessment cheap = assess(Planner(scenario));
     ASSERT_TRUE(cheap.feasible) << scenario.budget;
     EXPECT_LT(work_of(cheap), work_of(plain) / 3) << scenario.budget;
-    EXPECT_GT(cheap.mean_kbps, (1 - kBitrateTolerance) * plain.mean_kbps) << scenario.budget;
+    EXPECT_GT(cheap.mean_kbps, (1 - kCodeTolerance) * plain.mean_kbps) << scenario.budget;
   }
 }
 
@@ -36,9 +36,13 @@ TEST(CodeChoice, CostsNoMoreBitrateWhereSizesVary) {
     Scenario dense = scenario;
     dense.coding.scheme = Scheme::kSystematic;
     EXPECT_GT(assess(Planner(scenario)).mean_kbps,
-              (1 - kBitrateTolerance) * assess(Planner(dense)).mean_kbps)
+              (1 - kCodeTolerance) * assess(Planner(dense)).mean_kbps)
         << scenario.budget;
   }
+}
+
+double waste_in(const LayerAllocation& layer) {
+  return layer.has_count_law() ? std::get<ShuffledCode>(layer.code).waste : 0;
 }
 
 bool is_all_shuffled(const Plan& plan) {
@@ -72,14 +76,15 @@ TEST(CodeChoice, TakesSlowerRowsOnlyInThePeakThatHasNoSlotToSpare) {
   for (const std::uint32_t segment : {0, 1}) {
     const Plan plan = plan_of(tower, segment);
     EXPECT_EQ(plan, plan_of(planner, segment));
-    const CodeRecord code = record_of(plan.allocation.layers[0].code);
-    EXPECT_EQ(code.shuffled && !code.sturdy, segment == 0);
+    const LayerAllocation& layer = plan.allocation.layers[0];
+    EXPECT_EQ(layer.code == shuffled_code(layer.source_packets, layer.packets, kMostWaste),
+              segment == 0);
     EXPECT_LE(least_worst_failure(planner.scenario(), plan.allocation, scenario.groups[0]),
               1 - scenario.plan_for);
   }
 }
 
-TEST(CodeChoice, KeepsTheSturdyGradeToTheLayersThatNeedIt) {
+TEST(CodeChoice, GivesEachLayerAGradeOfItsOwn) {
   int mixed = 0;
   for (std::uint32_t sources = 100; sources < 112; ++sources) {
     Scenario scenario = one_group({sources, 200}, independent(0.2), 1);
@@ -91,8 +96,8 @@ TEST(CodeChoice, KeepsTheSturdyGradeToTheLayersThatNeedIt) {
     EXPECT_LE(least_worst_failure(planner.scenario(), plan.allocation, scenario.groups[0]),
               1 - scenario.plan_for);
     const auto& layers = plan.allocation.layers;
-    mixed += is_all_shuffled(plan) &&
-             record_of(layers[0].code).sturdy != record_of(layers[1].code).sturdy;
+    const auto [least, most] = std::minmax({waste_in(layers[0]), waste_in(layers[1])});
+    mixed += least > 0 && most > 3 * least;
   }
   EXPECT_GT(mixed, 0);
 }
@@ -109,20 +114,24 @@ TEST(CodeChoice, ALargerBudgetIsAdvisedWhereItsCodeIsMuchFaster) {
   EXPECT_LT(work_of(assess(Planner(scenario))), work_of(tight) / 1.25);
 }
 
-TEST(CodeChoice, ASegmentIsDenseWhereItsCoverIs) {
+TEST(CodeChoice, ASegmentWastesNoMoreThanItsCoverAndIsDenseWhereThatIs) {
   Scenario scenario = one_group({600}, independent(0), 1);
   scenario.segments = 1000;
   scenario.video.streams[0].variation = 0.9;
   scenario.budget = min_budget(scenario).value() + 3;
   const Planner planner(scenario);
   Policy policy = planner.memory().run().policy();
-  policy.codes = {{.shuffled = 1}};
+  policy.codes = {{kLightestGrade}};
   const PlannedRun run(policy, policy.problem().classes());
   int would_have_room = 0;
   for (std::size_t index = 0; index < run.classes().size(); ++index) {
     const LayerAllocation layer = run.allocation(index).layers[0];
     const LayerSizes& cover = policy.cover_of(run.classes()[index].sizes);
-    if (ShuffledCode::of({policy.problem().source_packets(cover, 0, 0), layer.packets})) continue;
+    const LayerSize covering{policy.problem().source_packets(cover, 0, 0), layer.packets};
+    if (const auto code = ShuffledCode::of(covering, waste_of(kLightestGrade))) {
+      EXPECT_LE(waste_in(layer), code->waste);
+      continue;
+    }
     EXPECT_FALSE(layer.has_count_law());
     would_have_room += ShuffledCode::of({layer.source_packets, layer.packets}).has_value();
   }

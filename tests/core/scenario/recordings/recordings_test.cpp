@@ -22,7 +22,7 @@ class Recordings : public testing::Test {
  protected:
   // An x for each lost packet, and a dot for each other.
   std::string losses(const std::string& bytes) {
-    const RecordedFile file{"seat", bytes};
+    const RecordedFile file{"seat", {bytes}};
     const RecordedSpots spots = read_recordings({&file, 1}, notes);
     interval_ms = spots.interval_ms;
     std::string text;
@@ -105,7 +105,7 @@ TEST_F(Recordings, ShareOneIntervalAndKeepASeatThatHeardNothing) {
   const std::string slow = record_of(".x.", 9, {8, 20'000'000});
   const std::string quick = record_of("x..");
   const std::string deaf = record_of("xxxx");
-  const std::vector<RecordedFile> files{{"slow", slow}, {"quick", quick}, {"deaf", deaf}};
+  const std::vector<RecordedFile> files{{"slow", {slow}}, {"quick", {quick}}, {"deaf", {deaf}}};
   const RecordedSpots spots = read_recordings(files, notes);
   EXPECT_EQ(spots.interval_ms, 10);
   EXPECT_THAT(spots.lost,

@@ -9,8 +9,10 @@
 namespace layercast {
 namespace {
 
+using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::Not;
 
 const std::string kCrowd = R"(
 video.layer_kbps = [100, 400]
@@ -124,6 +126,26 @@ TEST_F(PacketShapes, WifiHasOneRateAtATimeWithItsOwnLossesAndThreshold) {
   EXPECT_EQ(all[1].groups[0].loss.modes.at(0).extra.at(1), 0.25);
   EXPECT_EQ(shapes(kWifi, {"coding.mode=24-mbps"}).front().budget, 784);
   EXPECT_EQ(shapes(kWifi, {"budget=500"}).size(), 1);
+}
+
+TEST_F(PacketShapes, ATraceIsNotTakenForEveryMcs) {
+  save("walk.txt", "0001000000110000\n");
+  const std::string trace = "{file='walk.txt',format='1-is-lost',interval_ms=5}";
+  const std::string group = "group=[{name='all',phones=100,target_layer=2,trace=" + trace + "}]";
+  for (const std::string& text : {kLte, k5g, kNr, kWifi})
+    EXPECT_THAT(refusal(text, {group}), HasSubstr("all.trace: shows the losses of one MCS"));
+  // Offers and advice try the other modes too.
+  EXPECT_THAT(refusal(kLte, {group, "coding.mode=mcs-4"}), HasSubstr("the losses of one MCS"));
+  for (const std::string& settled :
+       std::vector<std::string>{"carrier.mcs=[4]", "group.all.mode_loss.mcs-20=0.5",
+                                "group.all.mode_trace.mcs-20=" + trace}) {
+    EXPECT_THAT(load(kLte, {group, settled}).notes, Not(Contains(HasSubstr("fastest MCS"))));
+  }
+  const std::string model = "group=[{name='all',phones=100,target_layer=2,loss=0.1}]";
+  for (const std::string& text : {kLte, kWifi}) {
+    EXPECT_THAT(load(text, {model}).notes, Contains(HasSubstr("fastest MCS")));
+    EXPECT_THAT(load(text).notes, Not(Contains(HasSubstr("fastest MCS"))));
+  }
 }
 
 TEST_F(PacketShapes, ARunStoresTheShapeAndMeetsTheSameLosses) {

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "core/base/error.h"
-#include "core/scenario/tables/seats.h"
+#include "core/scenario/tables/table.h"
 
 namespace layercast {
 namespace {

@@ -25,7 +25,7 @@ LAYERCAST_TARGET void pick(const std::uint8_t* row, std::span<const std::uint64_
 }  // namespace
 
 extern constexpr Kernel kGfniKernel = [] {
-  Kernel kernel = make_kernel<Gfni>("gfni", multiply<Karatsuba>);
+  Kernel kernel = make_kernel<Gfni>("gfni", multiply<Karatsuba>, solve_with_avx512);
   kernel.multiply_binary = multiply<PlaneByPlane>;
   kernel.pick = pick;
   return kernel;

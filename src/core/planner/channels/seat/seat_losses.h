@@ -36,7 +36,7 @@ class SeatLosses : public LossKind {
 
   // The words whose phones fade alike.
   struct Signal {
-    const Propagation* propagation = nullptr;
+    std::shared_ptr<const Propagation> propagation;
     std::vector<TapeTime> times;
     std::array<std::optional<std::size_t>, kLaneWords> seats;
   };
@@ -51,8 +51,19 @@ class SeatLosses : public LossKind {
   };
 
   void draw_spells(const Signal& signal, std::uint32_t turn, Random random);
+  PathBatch draw_rows(Random random);
 
+  // The block's times, or a grid that stands for them, and those among them that get a row of
+  // fates.
   std::vector<double> slots_ms_;
+  std::vector<std::uint32_t> rows_;
+  bool is_on_grid_;
+  // Each slot that is asked about, with its row.
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> fates_;
+  // Rows that other modes do not have get a dither of their own.
+  std::uint64_t dither_key_;
+  // Of all that the rows depend on, if they are kept.
+  std::optional<Random> name_;
   std::vector<Seat> seats_;
   std::vector<Signal> signals_;
   // Only the drift leans, since all modes must share the weights.

@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "core/base/random.h"
-#include "core/planner/evaluation/crowd.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/probability/estimate.h"
 

@@ -11,6 +11,8 @@ namespace {
 
 using Table = std::vector<std::uint64_t>;
 
+constexpr std::uint64_t kOnePacket = std::uint64_t{1} << 32;
+
 // A prime, which keeps the lanes out of step with any period of the trace.
 std::size_t stride_for(std::size_t packets) {
   std::size_t stride = divide_up(packets, kWordLanes);
@@ -51,28 +53,6 @@ std::shared_ptr<const Table> table_of(const std::shared_ptr<const LossTrace>& tr
 
 }  // namespace
 
-TraceLanes::TraceLanes(const std::shared_ptr<const LossTrace>& trace, double interval_ms,
-                       const UsedSlots& slots)
-    : interval_ms_(interval_ms), stride_(stride_for(trace->packets())), lost_(table_of(trace)) {
-  places_.reserve(slots.size());
-  for (const double ms : slots.ms) {
-    places_.push_back(static_cast<Place>(std::fmod(ms / interval_ms, packets()) * kOnePacket));
-  }
-}
-
-TraceLanes::Place TraceLanes::place_at(double share) const {
-  const Place loop = packets() * kOnePacket;
-  return static_cast<Place>((share - std::floor(share)) * static_cast<double>(loop)) % loop;
-}
-
-void TraceLanes::replay(Place start, std::span<Lanes> heard, std::size_t word) const {
-  const Table& lost = *lost_;
-  for (std::size_t slot = 0; slot < places_.size(); ++slot) {
-    const std::size_t packet = (start + places_[slot]) / kOnePacket;
-    heard[slot].words[word] &= ~lost[packet < lost.size() ? packet : packet - lost.size()];
-  }
-}
-
 void TraceLosses::describe(const PhoneModel& phone, std::uint8_t mode, PhoneChannel& channel) {
   const LossModel& model = *phone.loss;
   const TraceReplay* replay = mode < model.modes.size() && model.modes[mode].trace
@@ -86,9 +66,14 @@ void TraceLosses::describe(const PhoneModel& phone, std::uint8_t mode, PhoneChan
 TraceLosses::TraceLosses(const UsedSlots& slots, const PathMix& mix, std::uint8_t mode) {
   for (std::size_t word = 0; word < kLaneWords; ++word) {
     if (word > 0 && mix.is_one_phone) {
-      traces_[word] = traces_.front();
+      replays_[word] = replays_.front();
     } else if (const PhoneChannel channel(mix.phones[word], mode); channel.trace) {
-      traces_[word] = std::make_shared<TraceLanes>(channel.trace, channel.trace_interval_ms, slots);
+      const std::size_t packets = channel.trace->packets();
+      Replay replay{channel.trace_interval_ms, stride_for(packets), table_of(channel.trace)};
+      for (const double ms : slots.ms)
+        replay.places.push_back(
+            static_cast<std::uint64_t>(std::fmod(ms / replay.interval_ms, packets) * kOnePacket));
+      replays_[word] = std::make_shared<Replay>(std::move(replay));
     }
   }
 }
@@ -100,9 +85,17 @@ void TraceLosses::draw(BatchKeys& keys, PathBatch& batch) {
   for (std::size_t word = 0; word < kLaneWords; ++word) {
     const double share = offsets.uniform();
     const double lanes = static_cast<double>(word * kLaneWords) + (word + share) / kLaneWords;
-    if (const auto& trace = traces_[word]) {
-      const double ahead = lanes * trace->stride() + keys.later_ms / trace->interval_ms();
-      trace->replay(trace->place_at(start + ahead / trace->packets()), batch.heard, word);
+    if (!replays_[word]) continue;
+    const auto& [interval_ms, stride, table, places] = *replays_[word];
+    const Table& lost = *table;
+    const double along = start + (lanes * stride + keys.later_ms / interval_ms) / lost.size();
+    const std::uint64_t loop = lost.size() * kOnePacket;
+    const auto first =
+        static_cast<std::uint64_t>((along - std::floor(along)) * static_cast<double>(loop)) % loop;
+    for (std::size_t slot = 0; const std::uint64_t place : places) {
+      const std::size_t packet = (first + place) / kOnePacket;
+      batch.heard[slot++].words[word] &=
+          ~lost[packet < lost.size() ? packet : packet - lost.size()];
     }
   }
 }

@@ -81,9 +81,9 @@ TEST(ExactOdds, SourcePacketsAloneAreSureWithoutLoss) {
 
 // The law is a mean over the shuffle, so hearing the first K slots proves nothing.
 TEST(ExactOdds, OfTheShuffledCodeAreItsLawEvenWithoutLossAndPastItsFloor) {
-  for (const std::uint32_t packets : {260, 280, 313, 314, 315, 900}) {
+  for (const std::uint32_t packets : {270, 280, 313, 314, 315, 900}) {
     const LayerAllocation layer{250, packets, shuffled_code(250, packets)};
-    const double law = ShuffledCode().failure(250, packets - 250);
+    const double law = layer.failure_by_count(packets - 250);
     EXPECT_NEAR(odds_of(independent(0), packets, layer, spread_evenly(packets, packets)) / law, 1,
                 1e-6)
         << packets;

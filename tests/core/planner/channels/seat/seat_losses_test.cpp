@@ -140,6 +140,67 @@ TEST(SeatPaths, HaveThePhonesLawAcrossModesAndSpells) {
   }
 }
 
+// For each of the second layer's slots, the chance to hear it and lose the first layer's beside it.
+std::vector<double> heard_beside_a_loss(const UsedSlots& slots, const PathMix& mix,
+                                        std::span<const PlacedLayer> layers) {
+  constexpr std::uint64_t kBatches = 60;
+  std::vector<double> chances(layers[1].slots.size());
+  std::array<PathBatch, 2> batches;
+  for (std::uint64_t key = 0; key < kBatches; ++key) {
+    for (const std::uint8_t mode : {0, 1}) PathSampler(slots, mix, mode).draw(key, batches[mode]);
+    EXPECT_EQ(batches[0].weight, batches[1].weight);
+    for (std::size_t at = 0; at < chances.size(); ++at) {
+      const auto lost = count_set(batches[0].heard, {&layers[0].slots[at], 1});
+      const auto heard = count_set(batches[1].heard, {&layers[1].slots[at], 1});
+      for (std::size_t lane = 0; lane < kLanes; ++lane) {
+        if (heard[lane] > lost[lane])
+          chances[at] += batches[0].weight[lane] / (1.0 * kBatches * kLanes);
+      }
+    }
+  }
+  return chances;
+}
+
+TEST(SeatPaths, HaveOneLawInAllSlotsInSomeAndOnAGrid) {
+  const UsedSlots slots = block_of(256);
+  const std::array layers{PlacedLayer({.mode = 0}, {3, 90, 250}),
+                          PlacedLayer({.mode = 1}, {4, 150, 251})};
+  for (const RadioLink& radio :
+       {link_with({1, 0}, Fading{0.5}), link_with({3, 0}, Fading{1, 4}, {3, 0.3}),
+        link_with({0, 0}, std::nullopt, {0.1, 1})}) {
+    const LossModel model{.radio = radio, .span = {{1}}};
+    PathMix mix = PathMix::leaning({&model}, 0.1);
+    const std::vector<double> truth = heard_beside_a_loss(slots, mix, layers);
+    mix.only_steers = true;
+    for (const PathMix& other : {mix, PathMix::leaning({&model}, 0.1, layers)}) {
+      const std::vector<double> found = heard_beside_a_loss(slots, other, layers);
+      for (std::size_t at = 0; at < truth.size(); ++at)
+        EXPECT_NEAR(found[at], truth[at], 0.005 + 0.06 * truth[at]);
+    }
+  }
+}
+
+TEST(SeatPaths, ThatAreKeptAreThoseOfTheirOwnSeatSlotsAndKey) {
+  const auto heard = [](const LossModel& model, std::uint32_t packets, std::uint8_t mode,
+                        std::uint64_t key, bool is_kept) {
+    PathMix mix = PathMix::leaning({&model}, 1);
+    mix.is_one_phone = is_kept;
+    PathBatch batch;
+    PathSampler(block_of(packets), mix, mode).draw(key, batch);
+    return count_set(batch.heard, std::array<std::uint32_t, 3>{0, 7, 15});
+  };
+  LossModel model{.radio = link_with({3, 0}, Fading{20})};
+  Random random(Stream::kLosses, {1});
+  for (int turn = 0; turn < 200; ++turn) {
+    model.radio->thresholds_db[0] = random.below(2);
+    model.span.later_ms.assign(random.below(2), 1);
+    const std::uint32_t packets = 16 + random.below(2);
+    const std::uint8_t mode = random.below(2);
+    const std::uint64_t key = random.below(2);
+    ASSERT_EQ(heard(model, packets, mode, key, true), heard(model, packets, mode, key, false));
+  }
+}
+
 TEST(SeatPaths, AgreeWithTheReferenceAndNestTheModes) {
   constexpr std::uint32_t kPackets = 60;
   constexpr std::uint64_t kBatches = 16;
