@@ -110,6 +110,9 @@ void check_pieces(const std::vector<VideoTrack>& tracks, const Path& folder, std
   for (std::size_t index = 0; index < tracks.size(); ++index) {
     const auto segment = first_unsound_piece(tracks[index], folder, segments, index + 1, suffix);
     if (!segment) continue;
+    // What a decoder makes up for the rest of a cut frame differs from run to run.
+    if (*segment == segments - 1)
+      refuse_cut_frame(tracks[index], piece_in(folder, *segment, index + 1, suffix));
     unsound.push_back(index);
     fault = fmt::format("segment {} of {} does not play alone as it does in the file. {}", *segment,
                         tracks[index].file.string(),

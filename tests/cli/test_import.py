@@ -282,6 +282,26 @@ def test_a_file_that_ends_inside_a_frame_is_refused(
     assert [each for piece in pieces for each in pictures(piece)] == whole[:15]
 
 
+def test_a_cut_frame_is_named_although_its_picture_differs_between_runs(
+    layercast: Program, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """What a decoder makes up depends on its threads. Here the piece's always differs."""
+    video, copy = clip(tmp_path / "a.nut", "ffv1 -level 1", 256, seconds=2), tmp_path / "copy.mkv"
+    at, size = (int(probed(video, f"packet={entry}")[15]) for entry in ("pos", "size"))
+    os.truncate(video, at + size * 3 // 4)
+    subprocess.run(["ffmpeg", "-nostdin", "-i", video, "-c", "copy", copy], check=True)
+    (tmp_path / "ffmpeg").write_text(
+        f"""#!/bin/bash
+{shutil.which("ffmpeg")} "$@" || exit
+answer=${{@: -1}}
+if [[ $* == *seg1-L1.mkv\\ *framehash* ]]; then echo 0,another >> "${{answer#file:}}"; fi
+"""
+    )
+    (tmp_path / "ffmpeg").chmod(0o755)
+    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+    assert "cut short" in layercast("import", copy, "--out", tmp_path / "out", status=2).stderr
+
+
 def test_a_length_that_looks_like_a_start_code_is_no_damage(
     layercast: Program, tmp_path: Path
 ) -> None:
