@@ -3,6 +3,7 @@
 import math
 import random
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -49,6 +50,80 @@ def test_a_record_has_the_losses_of_the_way_and_none_after_the_probe_ends(
     for words, cure in refusals:
         assert cure in layercast(*words, status=2).stderr
     layercast("probe", "record", url, "--out", tmp_path / "deaf.probe", "--seconds=0.1", status=1)
+
+
+TWO_LINKS = """
+for name in all default; do
+  echo 0 > /proc/sys/net/ipv4/conf/$name/rp_filter
+  echo 1 > /proc/sys/net/ipv4/conf/$name/accept_local
+  echo 0 > /proc/sys/net/ipv6/conf/$name/accept_dad
+done
+ip link add air type veth peer name wlan0
+ip link add wire type veth peer name eth0
+number=1
+for name in wire eth0 air wlan0; do
+  ip address add 10.9.$((number++)).1/24 dev $name
+  ip link set $name up
+done
+await() { until eval "$1"; do sleep 0.05; done; }
+await '(( $(ip -6 address show scope link -tentative | grep -c inet6) == 4 ))'
+ip route add 239.0.0.0/8 dev wlan0
+record() { "$0" probe record "${@:2}" --out $1 2> $1.log & await "grep -qs Recording $1.log"; }
+"""
+
+
+def on_two_links(layercast: Program, folder: Path, script: str) -> None:
+    """What is sent on `air` comes in on wlan0, and what is sent on `wire` on eth0."""
+    if subprocess.run(["unshare", "-rn", "true"]).returncode != 0:
+        pytest.skip("needs a network namespace")
+    words = ["unshare", "-rn", "bash", "-ec", TWO_LINKS + script, str(layercast.path.resolve())]
+    subprocess.run(["timeout", "300", *words], cwd=folder, check=True)
+
+
+@pytest.mark.parametrize(
+    "group, on_wlan0, on_eth0",
+    [
+        ("239.1.1.1:5004", "239.1.1.1:5004 --interface wlan0", "239.1.1.1:5004 --interface eth0"),
+        ("239.1.1.1:5004", "239.1.1.1:5004", "239.1.1.1:5004?localaddr=10.9.2.1"),
+        ("[ff15::9]:5004", "[ff15::9]:5004 --interface wlan0", "[ff15::9]:5004 --interface eth0"),
+        ("[ff02::9]:5004", "[ff02::9%wlan0]:5004", "[ff02::9%eth0]:5004"),
+    ],
+    ids=["named", "by-route", "ipv6", "zone"],
+)
+@pytest.mark.parametrize("sent_on, heard_on", [("air", "wlan0"), ("wire", "eth0")])
+def test_a_seat_hears_only_its_own_interface(
+    layercast: Program,
+    tmp_path: Path,
+    group: str,
+    on_wlan0: str,
+    on_eth0: str,
+    sent_on: str,
+    heard_on: str,
+) -> None:
+    script = f"""record wlan0 udp://{on_wlan0}
+        record eth0 udp://{on_eth0}
+        "$0" probe send udp://{group} --interface {sent_on} &
+        await 'grep -q heard {heard_on}'
+        kill $(jobs -p); wait"""
+    on_two_links(layercast, tmp_path, script)
+    heard = [name for name in ("wlan0", "eth0") if "heard" in (tmp_path / name).read_text()]
+    assert heard == [heard_on]
+
+
+@pytest.mark.needs(clock=True)
+def test_what_the_senders_link_refuses_is_lost(layercast: Program, tmp_path: Path) -> None:
+    script = """record seat udp://239.1.1.1:5004
+        "$0" probe send udp://239.1.1.1:5004 --interface air 2> sender.log &
+        await 'grep -q heard seat'
+        ip link set air down
+        await 'grep -q "does not take" sender.log'
+        sleep 2
+        before=$(grep -c heard seat)
+        ip link set air up
+        await '(( $(grep -c heard seat) > before ))'
+        kill $(jobs -p); wait"""
+    on_two_links(layercast, tmp_path, script)
+    assert layercast.json("fit", tmp_path / "seat")["trace"]["longest_outage_ms"] > 500
 
 
 def test_a_plan_from_records_is_within_a_tenth_of_one_from_the_true_channel(

@@ -32,6 +32,7 @@ struct SocketAddress {
     std::memcpy(&form, &storage, sizeof form);
     return form;
   }
+  unsigned zone() const { return is_ipv6() ? as<sockaddr_in6>().sin6_scope_id : 0; }
   bool is_group() const {
     const auto ipv6 = as<sockaddr_in6>();
     return is_ipv6() ? ipv6.sin6_addr.s6_addr[0] == 0xff
@@ -107,6 +108,19 @@ Descriptor sending_socket(const SocketAddress& to, unsigned interface, std::opti
   return socket;
 }
 
+// The routes choose it unless one is named, and only the socket's filters tell their choice.
+unsigned interface_joined(const Descriptor& socket, const SocketAddress& group) {
+  const std::unique_ptr<struct if_nameindex, void (*)(struct if_nameindex*)> all(if_nameindex(),
+                                                                                 if_freenameindex);
+  for (const auto* entry = all.get(); entry != nullptr && entry->if_index != 0; ++entry) {
+    group_filter filter{.gf_interface = entry->if_index, .gf_group = group.storage};
+    socklen_t size = sizeof filter;
+    if (getsockopt(socket.get(), group.level(), MCAST_MSFILTER, &filter, &size) == 0)
+      return entry->if_index;
+  }
+  throw_errno("cannot learn on which interface a group was joined");
+}
+
 // After a call that has set errno.
 MachineFailure failure(const char* attempt, const UdpUrl& url, const char* cure) {
   const std::string cause = std::generic_category().message(errno);
@@ -146,22 +160,27 @@ std::error_code UdpSender::send(ByteView datagram) const {
 }
 
 Descriptor listen_to(const UdpUrl& url) {
-  const unsigned interface = index_of_interface(url.interface);
-  const SocketAddress address = address_of(url, interface);
+  const unsigned named = index_of_interface(url.interface);
+  const SocketAddress address = address_of(url, named);
+  unsigned interface = named != 0 ? named : address.zone();
   Descriptor socket = socket_for(address);
   set_option(socket, SOL_SOCKET, SO_RCVBUF, kBufferBytes);
-  // A second listener of a unicast port would silently take the first one's packets.
-  if (address.is_group()) set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (address.is_group()) {
+    // A second listener of a unicast port would silently take the first one's packets.
+    set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+    const group_req group{.gr_interface = interface, .gr_group = address.storage};
+    if (setsockopt(socket.get(), address.level(), MCAST_JOIN_GROUP, &group, sizeof group) != 0)
+      throw failure("join", url, kCureForMulticast);
+    if (interface == 0) interface = interface_joined(socket, address);
+  }
+  // Linux would also deliver what comes on any interface where another socket has joined.
+  if (interface != 0) set_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX, interface);
   if (bind(socket.get(), address.get(), sizeof address.storage) != 0) {
     throw failure("listen on", url,
                   address.is_group() && errno != EADDRINUSE
                       ? kCureForMulticast
                       : "It must be a group, or a free port of this machine");
   }
-  const group_req group{.gr_interface = interface, .gr_group = address.storage};
-  if (address.is_group() &&
-      setsockopt(socket.get(), address.level(), MCAST_JOIN_GROUP, &group, sizeof group) != 0)
-    throw failure("join", url, kCureForMulticast);
   return socket;
 }
 

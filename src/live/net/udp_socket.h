@@ -29,7 +29,7 @@ class UdpSender {
 };
 
 // Has joined the group, if the URL names one. Several listeners of one machine can share a group.
-// Throws as UdpSender does.
+// It hears only the interface that it names or has joined on. Throws as UdpSender does.
 Descriptor listen_to(const UdpUrl& url);
 
 }  // namespace layercast::inline live

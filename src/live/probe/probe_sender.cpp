@@ -25,11 +25,9 @@ void ProbeSender::end_soon() {
 void ProbeSender::take_turn() {
   packet_.turn = std::max<std::uint64_t>(packet_.turn, (BootClock::now() - start_) / interval_);
   if (!packet_.is_sound()) return loop_.stop();
-  if (const std::error_code error = socket_.send(probe_datagram(packet_, bytes_))) {
+  if (const std::error_code error = socket_.send(probe_datagram(packet_, bytes_)))
     complain_({"network", "the network does not take every packet: " + error.message()});
-  } else {
-    ++packet_.sent_before;
-  }
+  ++packet_.sent_before;  // A broadcast would lose what the link refuses.
   const Instant next = start_ + interval_ * static_cast<std::int64_t>(++packet_.turn);
   timer_ = loop_.after(next - BootClock::now(), [this] { take_turn(); });
 }
