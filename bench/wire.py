@@ -79,9 +79,6 @@ def rows_for(channel: Channel, parity: int, parity_of_two: int) -> list[Row]:
         Row("Layercast, signing each layer", channel, False, unsigned),
         Row("NORM in two sessions", channel, False, norm=(2, parity_of_two, 1.95)),
         Row("Layercast", channel, True, ("deadline_ms=0",)),
-        Row(
-            "Layercast in chunks of 100 ms", channel, True, ("deadline_ms=0", "video.chunk_ms=100")
-        ),
         Row("NORM", channel, True, norm=(1, parity, 0.97)),
     ]
 
@@ -187,9 +184,8 @@ def layercast_delays(program: Path, video: Path, row: Row, link: Link) -> list[f
 
     whole = [line for line in lines_of(sent)[: link.segments] if line["keeps_promises"]]
     waits = {line["segment"]: line["wait_ms"] for line in whole}
-    filming_ms = 1000 if "chunk_ms" in session.read_text() else 0
     return [
-        (waits[line["segment"]] + line["decoded_ms"] - filming_ms) / 1000
+        (waits[line["segment"]] + line["decoded_ms"]) / 1000
         for port in link.receiver_ports
         for line in lines_of(folder / str(port))
         if line["rendition"] and line["segment"] in waits

@@ -41,7 +41,6 @@ Testers saw most of these once, or only read them. None has been traced. The [la
 - With both towers killed and then Ctrl-C, the `in_doubt` misses were charged to "No known fault".
 - `plan --compare`, the best single mode and the table of named profiles keep the plan's span of subframes. So applying one can move the budget by a few percent.
 - Advice on Wi-Fi never tries a slower rate, and `coding.sign = "layer"` saves no slots on a carrier.
-- In chunks, a stall of the encoder [costs `send` a segment more](checks/early-start-again.md#send-and-receive) than it does with whole segments. That check also met two refusals under fading that took minutes on a busy machine.
 - A hanging disk takes up to 13 s to show in `status`.
 - With costly codes on busy cores, `run --cluster` gave no answer in 120 s.
 - Several groups of seats, or a refusal under fading, [take up to 30 s of CPU to plan](decisions/planning-time.md#what-is-left). A `budget` below a packet's span is offered a few slots too many.

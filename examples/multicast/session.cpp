@@ -16,8 +16,7 @@ void write_session(const Session& session, const std::filesystem::path& path) {
   out << kFormat << '\n'
       << session.group << ' ' << session.port << '\n'
       << session.file_bytes << ' ' << session.announcement.window << ' '
-      << session.announcement.seed << ' ' << session.announcement.signs_each_packet << ' '
-      << session.announcement.comes_in_chunks << '\n';
+      << session.announcement.seed << ' ' << session.announcement.signs_each_packet << '\n';
   for (const unsigned byte : session.announcement.public_key) out << std::hex << byte << ' ';
   if (!(out << std::endl)) throw std::runtime_error("cannot write " + path.string());
   std::filesystem::rename(draft, path);
@@ -30,7 +29,7 @@ Session read_session(const std::filesystem::path& path) {
   std::string format;
   in >> format >> session.group >> session.port >> session.file_bytes >>
       session.announcement.window >> session.announcement.seed >>
-      session.announcement.signs_each_packet >> session.announcement.comes_in_chunks;
+      session.announcement.signs_each_packet;
   for (std::uint8_t& byte : session.announcement.public_key) {
     unsigned value = 0;
     in >> std::hex >> value;

@@ -34,8 +34,6 @@ struct Announcement {
   std::uint64_t seed = 1;
   // False if the scenario has `coding.sign = "layer"`.
   bool signs_each_packet = true;
-  // True if the scenario has `video.chunk_ms`.
-  bool comes_in_chunks = false;
 
   bool operator==(const Announcement&) const = default;
 };

@@ -5,7 +5,6 @@
 #include <chrono>
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <span>
 #include <stdexcept>
 #include <vector>
@@ -79,8 +78,6 @@ class PacketEncoder {
   // std::invalid_argument for a layer of over 10,000 packets. With Oversize::kShed it sheds
   // instead. Throws std::invalid_argument if there are more or fewer layers than the scenario has,
   // and std::out_of_range for a segment that is past the plan's times.
-  //
-  // With `video.chunk_ms`, this is a ChunkEncoder that is given all as its last chunk.
   std::vector<TimedPacket> encode(std::uint32_t segment,
                                   std::span<const std::vector<std::uint8_t>> layers) const;
   // The same packets, and which layers they carry.
@@ -94,51 +91,10 @@ class PacketEncoder {
   std::vector<std::uint8_t> sign(std::span<const std::uint8_t> unsigned_bytes) const;
 
  private:
-  friend class ChunkEncoder;
   BroadcastPlan plan_;
   std::shared_ptr<const PacketSigner> signer_;
   Announcement announcement_;
   Oversize oversize_;
-};
-
-// Encodes one segment while it is being filmed, for a scenario with `video.chunk_ms`. The plan is
-// made at once, for a fixed room in each layer. Receivers get a layer's chunks joined, however much
-// of the room they took.
-//
-// Its packets have yet to pass through PacketEncoder::sign(). They are a pure function of the
-// scenario, the key, the segment and the chunks.
-class ChunkEncoder {
- public:
-  // Throws as PacketEncoder::encode() does, and std::invalid_argument without `video.chunk_ms`.
-  ChunkEncoder(PacketEncoder encoder, std::uint32_t segment);
-  ChunkEncoder(ChunkEncoder&&) noexcept;
-  ChunkEncoder& operator=(ChunkEncoder&&) noexcept;
-  ~ChunkEncoder();
-
-  // As in SentSegment.
-  std::uint64_t plan() const;
-  // When add() must next be called, from the start of segment 0. Nothing once only finish() is
-  // left.
-  std::optional<std::chrono::nanoseconds> next_due() const;
-  // For each layer, the bytes that still fit.
-  std::vector<std::uint32_t> room() const;
-  // For each layer, the bytes that the next packets carry. Room is lost for any that do not come.
-  std::vector<std::uint32_t> wanted() const;
-
-  // Takes each layer's new bytes, of which there may be any number, and gives the packets that are
-  // due before the next chunk. If a layer exceeds its room, it throws BudgetTooSmall and takes
-  // nothing. With Oversize::kShed, no receiver gets that layer instead. Throws
-  // std::invalid_argument for another number of layers, and std::logic_error if none is due.
-  std::vector<TimedPacket> add(std::span<const std::vector<std::uint8_t>> chunk);
-  // No receiver gets this layer, from 0, nor any that needs it.
-  void drop(std::size_t layer);
-  // As add(), for the last bytes, with all the packets that are left. It may come at any time, and
-  // once.
-  SentSegment finish(std::span<const std::vector<std::uint8_t>> chunk);
-
- private:
-  struct State;
-  std::unique_ptr<State> state_;
 };
 
 }  // namespace layercast::inline api

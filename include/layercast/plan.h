@@ -46,17 +46,13 @@ class BroadcastPlan {
   // scenario's `segments` they repeat, so `keeps_promises()` holds for each whole round.
   std::vector<std::uint32_t> layer_bytes(std::uint32_t segment) const;
 
-  // The scenario's `video.chunk_ms`, or zero. A segment is then filmed from its start().
-  std::chrono::nanoseconds chunk_length() const;
-
   // It is not proved for all sizes, so check them below. With `video.capped`, layer_bytes() are
   // within it. Nothing if no layer is promised, if no budget or no video keeps the promises, or
-  // with `coding.packets` or `video.chunk_ms`.
+  // with `coding.packets`.
   std::optional<EncoderCap> cap() const;
   // These layers' bytes, scaled down alike until they have a certificate, and are within the cap
   // if the video is `capped`. A PacketEncoder accepts the result. Nothing if a hundredth of them
-  // has none. With `video.chunk_ms`, each is cut to its room instead. Throws std::invalid_argument
-  // unless each of the scenario's layers has a size.
+  // has none. Throws std::invalid_argument unless each of the scenario's layers has a size.
   std::optional<std::vector<std::uint32_t>> cut_to_fit(
       const std::vector<std::uint32_t>& bytes) const;
 
@@ -70,7 +66,6 @@ class BroadcastPlan {
   explicit BroadcastPlan(std::shared_ptr<const State> state);
 
  private:
-  friend class ChunkEncoder;
   friend class PacketEncoder;
   std::shared_ptr<const State> state_;
 };

@@ -151,10 +151,6 @@ void print_plan_json(const PlanReport& report) {
                                 {"min_budget", or_null(scenario.stated(named.slots))},
                                 {"mhz", or_null(scenario.mhz(named.slots))}});
   }
-  if (scenario.video.comes_in_chunks()) {
-    json["early_slots"] = scenario.stated(scenario.timeline().early_slots());
-    json["room_bytes"] = room_for_video(scenario);
-  }
   json["cap"] = report.cap ? Json(cap_document(scenario.stated(*report.cap))) : Json();
   json["trimmed"] = trimmed_json(scenario);
   if (report.sharing) add_sharing(report, *report.sharing, json);

@@ -9,7 +9,6 @@
 #include "core/channel/radio/propagation.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/probability/run_risk.h"
-#include "core/scenario/chunks.h"
 #include "core/scenario/layer_limit.h"
 #include "results/export/cost_json.h"
 #include "results/verdict/trimming.h"
@@ -255,12 +254,6 @@ void print_sharing(const PlanReport& report, const Sharing& sharing) {
 }
 
 // The video, and how it goes on air.
-std::string room_text(const Scenario& scenario) {
-  std::vector<std::string> each;
-  for (const std::uint32_t bytes : room_for_video(scenario)) each.push_back(with_commas(bytes));
-  return fmt::format("{}", fmt::join(each, " / "));
-}
-
 void print_broadcast(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
   if (report.sharing) {
@@ -277,13 +270,6 @@ void print_broadcast(const PlanReport& report) {
           : fmt::format(
                 "a segment's packets run on so long after its frame, of a deadline of {} ms.",
                 with_commas(scenario.deadline_ms)));
-  if (scenario.video.comes_in_chunks()) {
-    const std::uint32_t early = scenario.timeline().early_slots();
-    fmt::print(
-        "chunk_ms = {}: a segment has {} before that frame, while it is being filmed.\n"
-        "It has room for {} bytes of video, and what it leaves is sent as zeros.\n",
-        scenario.video.chunk_ms, counted(scenario.stated(early), "slot"), room_text(scenario));
-  }
   if (scenario.air)
     fmt::print("On air: {} of the time.\n",
                exact_percent(std::round(scenario.timing().air_share() * 1e4) / 1e4));
@@ -546,15 +532,11 @@ void print_event_plans(const PlanReport& report) {
 
 void print_cap(const PlanReport& report) {
   const Cap cap = report.scenario.stated(*report.cap);
-  if (report.scenario.video.comes_in_chunks()) {
-    fmt::print("\nThe encoder's cap: {} bytes in a segment.\n", room_text(report.scenario));
-  } else {
-    fmt::print(
-        "\nThe encoder's cap: {} in a segment. By {}, a source packet counts for {} of them, "
-        "and holds {} bytes.\n",
-        counted(cap.slots, "slot"), report.scenario.video.noun(),
-        fmt::join(cap.slots_per_packet, " / "), fmt::join(cap.packet_bytes, " / "));
-  }
+  fmt::print(
+      "\nThe encoder's cap: {} in a segment. By {}, a source packet counts for {} of them, "
+      "and holds {} bytes.\n",
+      counted(cap.slots, "slot"), report.scenario.video.noun(),
+      fmt::join(cap.slots_per_packet, " / "), fmt::join(cap.packet_bytes, " / "));
   if (report.scenario.video.cap &&
       report.assessment.peak_budget.value_or(~0U) > report.scenario.budget)
     fmt::print(

@@ -50,9 +50,9 @@ bool ReceptionLog::has_played() const {
                      [](std::uint64_t count) { return count > 0; });
 }
 
-// Unless it started early, its first picture also waited for the rest of the segment.
+// Its first picture also waited for the rest of the segment.
 double ReceptionLog::delay_ms(const ReceiveReport& report) const {
-  return in_ms(report.played + from_seconds(frame_.chunk_ms > 0 ? 0 : frame_.segment_ms / 1000));
+  return in_ms(report.played + from_seconds(frame_.segment_ms / 1000));
 }
 
 nlohmann::ordered_json ReceptionLog::stats_of(const ReceiveReport& report) const {

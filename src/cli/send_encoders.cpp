@@ -8,7 +8,6 @@
 #include "cli/refusal.h"
 #include "cli/send.h"
 #include "core/api/plan_state.h"
-#include "core/scenario/chunks.h"
 #include "core/scenario/wording.h"
 #include "live/send/live_sender.h"
 
@@ -74,25 +73,13 @@ nlohmann::ordered_json stats_of(const SendReport& report) {
           {"skipped", report.skipped}};
 }
 
-std::string text_of(const CutEnd& cut) {
-  if (cut.pictures == 0) return "the end of its sound";
-  return "its last " + counted(cut.pictures, "picture") + (cut.has_sound ? " and some sound" : "");
-}
-
 // Nothing unless the segment was too large.
 std::optional<Complaint> complaint_of_size(const SendReport& report, const RenditionSizes& planned,
-                                           const Scenario& scenario) {
+                                           std::uint32_t segment_ms) {
   const auto dropped = std::ranges::find_if(report.renditions, &RenditionReport::is_dropped);
   if (dropped == report.renditions.end() && report.keeps_promises) return std::nullopt;
-  const bool in_chunks = scenario.video.comes_in_chunks();
-  std::string text = fmt::format("segment {} is too large for {}, so ", report.segment,
-                                 in_chunks ? "its room" : "the budget");
-  if (in_chunks) {
-    text +=
-        dropped != report.renditions.end()
-            ? fmt::format("it goes without rendition {}.", dropped - report.renditions.begin() + 1)
-            : fmt::format("it goes without {}.", text_of(report.cut));
-  } else if (report.keeps_promises) {
+  std::string text = fmt::format("segment {} is too large for the budget, so ", report.segment);
+  if (report.keeps_promises) {
     text += fmt::format("it goes without rendition {} and up.",
                         dropped - report.renditions.begin() + 1);
   } else {
@@ -100,10 +87,7 @@ std::optional<Complaint> complaint_of_size(const SendReport& report, const Rendi
                 ? "only its lowest rendition goes, with less FEC than its promise needs."
                 : "not even its lowest rendition can go.";
   }
-  if (in_chunks &&
-      std::ranges::equal(report.renditions, planned, std::less_equal(), &RenditionReport::bytes))
-    return Complaint{"late", text + " Its bytes came late, and zeros had taken their place."};
-  text += fmt::format(" Raise {}, or encode less:", in_chunks ? "video.layer_kbps" : "the budget");
+  text += " Raise the budget, or encode less:";
   for (std::size_t index = 0; index < planned.size(); ++index) {
     const RenditionReport& rendition = report.renditions[index];
     if (rendition.bytes <= planned[index]) continue;
@@ -112,7 +96,7 @@ std::optional<Complaint> complaint_of_size(const SendReport& report, const Rendi
     text += fmt::format("\n  rendition {} has {} bytes, and {} are planned: {}", index + 1,
                         with_commas(rendition.bytes), with_commas(planned[index]),
                         beside_pictures < planned[index]
-                            ? encoder_options(planned[index], beside_pictures, scenario.segment_ms)
+                            ? encoder_options(planned[index], beside_pictures, segment_ms)
                             : "the sound takes them all, so lower -b:a");
   }
   return Complaint{"too large", text};
@@ -138,14 +122,13 @@ ExitStatus send_encoders(const ScenarioOptions& options, const std::vector<std::
   if (scenario.modes.size() > 1)
     announce("The network must send it in " + scenario.modes[scenario.coding.modes[0]].name);
   Fitter fitter(plan, scenario.segments, state.key);
-  const RenditionSizes planned =
-      scenario.video.comes_in_chunks() ? room_for_video(scenario) : fitter.planned_sizes();
 
   LiveConsole& console = station.console();
   const auto tell = [&](const SendReport& report) {
     const nlohmann::ordered_json stats = stats_of(report);
     console.record(stats);
-    if (const auto complaint = complaint_of_size(report, planned, scenario))
+    if (const auto complaint =
+            complaint_of_size(report, fitter.planned_sizes(), scenario.segment_ms))
       console.complain(*complaint);
     console.show(fmt::format("segment {}: renditions {} in {}, on air after {:.0f} ms",
                              report.segment, stats["sent"].dump(),

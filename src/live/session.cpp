@@ -81,11 +81,6 @@ class SessionReader {
     session.spread = {
         whole(json, "spread_ms", 0, longest_spread_ms(session.deadline_ms, segment_ms)),
         whole(json, "spread_edge", 0, kMaxEdgePercent)};
-    if (json.contains("chunk_ms")) {
-      announcement.comes_in_chunks = true;
-      session.frame.chunk_ms = whole(json, "chunk_ms", 1, segment_ms);
-      session.spread.early_slots = whole(json, "early_slots", 0, kMaxBudget);
-    }
     return session;
   }
 
@@ -150,10 +145,6 @@ std::string session_text(const LiveSession& session) {
                               {"spread_edge", session.spread.edge_percent}};
   // As text, since many readers of JSON round a number of 64 bits.
   if (session.announcement.run != 0) json["run"] = std::to_string(session.announcement.run);
-  if (session.announcement.comes_in_chunks) {
-    json["chunk_ms"] = std::lround(session.frame.chunk_ms);
-    json["early_slots"] = session.spread.early_slots;
-  }
   if (const auto& air = session.frame.air)
     json["air"] = {{"period_ms", air->period_ms}, {"on_ms", air->on_ms}};
   return json_text(json, 2) + "\n";

@@ -237,7 +237,7 @@ std::vector<std::uint32_t> record_screen(const RunDirectory& run, std::uint32_t 
   ScreenRecorder recorder(scenario, group.stream, file);
   for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
     progress("measuring", segment, scenario.segments);
-    const std::vector<Bytes> all = read_video_layers(scenario, segment);
+    const std::vector<Bytes> all = read_layers(scenario, segment);
     recorder.measure(scenario.ladder_of(group).part_of(all));
   }
   std::vector<std::uint32_t> layers(scenario.segments);

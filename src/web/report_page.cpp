@@ -109,7 +109,7 @@ Json ReportData::of(const Verdict& verdict) {
   data["segments_judged"] = verdict.totals.segments;
   data["segments_cut_short"] = extent_ == Extent::kSoFar ? 0 : missing_end(verdict).count();
   data["segment_ms"] = scenario.segment_ms;
-  data["deadline_ms"] = scenario.filming_ms() + scenario.deadline_ms;
+  data["deadline_ms"] = scenario.deadline_ms;
   data["layers"] = scenario.video.most_layers();
   data["seed"] = std::to_string(scenario.seed);
   data["video_kbps"] = video_kbps(scenario);

@@ -107,7 +107,7 @@ Json plan_json(const Scenario& scenario, const Plan& plan) {
           {"packet_slots", scenario.packet_slots()},
           {"layers", layers},
           {"schedule",
-           {{"spread_ms", scenario.filming_ms() + scenario.spread().ms},
+           {{"spread_ms", scenario.spread().ms},
             {"deadline_ms", timeline.deadline(0) / std::chrono::milliseconds(1)},
             {"parts", parts_json(timeline, block)},
             {"close_up", close_up_json(timeline, block)}}}};

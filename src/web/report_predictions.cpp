@@ -123,7 +123,7 @@ std::optional<RunPredictions> predict_run(const RunSettings& settings) {
     // The plan that the page shows may be an event's.
     if (!planner.event_plans().empty()) {
       found.groups = predictions_json(
-          scenario, {.allocation = planner.memory().allocation(coded_sizes(scenario, 0))});
+          scenario, {.allocation = planner.memory().allocation(layer_sizes(scenario, 0))});
     }
     return found;
   }

@@ -91,40 +91,6 @@ def test_a_killed_sender_goes_on_with_new_numbers_and_the_same_receiver(
     assert os.stat(f"{studio.session}.state").st_mode & 0o077 == 0
 
 
-@pytest.mark.needs(clock=True)
-def test_a_live_encoders_pictures_go_on_air_before_their_segment_is_whole(
-    studio: Studio, tmp_path: Path
-) -> None:
-    studio.scenario.write_text(IN_CHUNKS)
-    options = "-g", 25, "-tune", "zerolatency", "-maxrate", "300k", "-bufsize", "60k"
-    video = encode(tmp_path / "in.ts", 3, *options)
-    (tmp_path / "none").touch()
-    studio.layercast(*studio.send_words(tmp_path / "none"), status=2)
-    receiver = studio.receive()
-    os.mkfifo(tmp_path / "pipe")
-    sender = studio.start(*studio.send_words(tmp_path / "pipe"))
-    stream = video.read_bytes()
-    with open(tmp_path / "pipe", "wb", buffering=0) as pipe:
-        # The rest comes only once a packet has been heard, and before it no segment is whole.
-        pipe.write(stream[: len(stream) // 5])
-        assert select.select([studio.relay], [], [], 60)[0]
-        pipe.write(stream[len(stream) // 5 :])
-    chance = random.Random(1)
-    studio.pass_on(lambda: sender.poll() is not None, lambda: chance.random() < 0.1)
-    assert [line["rendition"] for line in studio.end(receiver) if line["rendition"]] == [1] * 3
-    assert all(line["keeps_promises"] for line in lines_of(tmp_path / "sent"))
-    assert pictures(tmp_path / "out.ts") == pictures(video)
-    assert sound(tmp_path / "out.ts") == sound(video)
-
-
-IN_CHUNKS = """
-packet_bytes = 500
-budget = 200
-video = { layer_kbps = [500], chunk_ms = 100 }
-group = [{ name = "all", phones = 1000, target_layer = 1, loss = 0.2, burst_ms = 30 }]
-"""
-
-
 def test_a_segment_that_is_too_large_keeps_its_lowest_rendition(
     studio: Studio, tmp_path: Path
 ) -> None:

@@ -15,7 +15,6 @@ MANUAL = [ROOT / "README.md", *sorted(DOCS.rglob("*.md"))]
 # A run's stored settings have these keys, but no scenario may.
 ONLY_STORED = set(
     "assumed cap cell_fades chosen independent later_ms place shorter slots slots_per_packet "
-    "early_slots peak_bytes "
     "open_profile quantiles_db spread_edge stated_budget thresholds_db".split()
 )
 

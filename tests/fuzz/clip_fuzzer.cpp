@@ -7,14 +7,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::optional<Clip> clip = unpacked_clip({data, size});
   if (!clip) return 0;
   ensure(unpacked_clip(packed_clip(*clip)) == clip);
-  // A right guess at its first bytes, or a wrong one.
-  const std::uint32_t track = size % clip->tracks.size();
-  BytesAhead ahead;
-  ahead[track] = clip->units.empty() ? Bytes(data, data + size) : clip->units.front().bytes;
-  Bytes pieces = ahead[track].empty() ? Bytes() : packed_ahead(track, ahead[track], true);
-  const Bytes rest = packed_rest(*clip, ahead);
-  pieces.insert(pieces.end(), rest.begin(), rest.end());
-  ensure(unpacked_clip(pieces) == clip);
   Muxer muxer;
   for (int turn = 0; turn < 2; ++turn)
     ensure(muxer.write(*clip).bytes.size() % ts::kPacketBytes == 0);

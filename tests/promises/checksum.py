@@ -33,7 +33,7 @@ def layer_checksum(
     pieces = [content[at : at + packet_bytes] for at in range(0, len(content), packet_bytes)]
     share, trailer = share_bytes(len(pieces)), trailer_of(0, len(content))
     packets = [
-        piece.ljust(packet_bytes, b"\0") + trailer[(len(pieces) - 1 - number) * share :][:share]
+        piece.ljust(packet_bytes, b"\0") + trailer[number * share :][:share]
         for number, piece in enumerate(pieces)
     ]
     keys = np.frombuffer(chacha20(key, PACKET_KEYS, 16 * len(packets)), "<u8").reshape(-1, 2)

@@ -7,7 +7,7 @@ import json
 import threading
 import time
 from collections import defaultdict
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import TypeVar
 
@@ -86,8 +86,6 @@ class Heard(SegmentEvent):
     # For each layer its number, the bytes of video and the seed in its packets, and then each byte
     # of its trailer, or UNHEARD.
     layers: list[list[int]]
-    # Each slot whose packet needed more of its layer than any before it, and that Packet.needs.
-    needs: list[tuple[int, float]] = field(default_factory=list)
 
 
 @dataclass(frozen=True, slots=True)

@@ -15,7 +15,6 @@ RUN_WORD = 1
 SEGMENT_WORD = 6
 SOURCE_ROW = 0
 TAGS = 2**14
-WHOLE = 100
 
 
 @dataclass(frozen=True)
@@ -30,8 +29,6 @@ class Packet:
     seed: int
     # The bytes of its layer's trailer that it carries uncoded, by their places.
     trailer: dict[int, int]
-    # The share of its layer that must exist before it can be made, in percent.
-    needs: float
 
     @staticmethod
     def parse(packet: bytes) -> "Packet":
@@ -41,12 +38,10 @@ class Packet:
         )
         share = share_bytes(sources)
         packet_bytes = payload_bytes - share
-        first = (sources - 1 - row) * share if kind == SOURCE_ROW else TRAILER_BYTES
-        places = range(first, TRAILER_BYTES)
+        places = range(row * share, TRAILER_BYTES) if kind == SOURCE_ROW else range(0)
         trailer = dict(zip(places, packet[LABEL_AND_HEADER.size + packet_bytes :][:share]))
         tagged = digest - digest % TAGS + (word >> 50)
-        needs = WHOLE * (row + 1) / sources if kind == SOURCE_ROW and not trailer else WHOLE
-        return Packet(below + 1, run, segment, slot, tagged, packet_bytes, seed, trailer, needs)
+        return Packet(below + 1, run, segment, slot, tagged, packet_bytes, seed, trailer)
 
 
 def segments_of(headers: NDArray[np.uint64]) -> NDArray[np.uint64]:

@@ -53,8 +53,7 @@ def _without_its_run(stored: bytes) -> tuple[bytes, list[bytes]]:
     for layer, ((mode,), (length, stated)) in enumerate(zip(modes, contents, strict=True), 1):
         checksum = int.from_bytes(stated, "little")
         trailers.append(trailer_of(checksum, length))
-        # A plan that is made before its video exists has none.
-        unmasked = checksum and checksum ^ mask(run, segment, layer, length, payload_of_mode[mode])
+        unmasked = checksum ^ mask(run, segment, layer, length, payload_of_mode[mode])
         end += COUNT.size + CHECKSUM_BYTES
         bare[end - CHECKSUM_BYTES : end] = unmasked.to_bytes(CHECKSUM_BYTES, "little")
     del bare[RUN_BYTES]

@@ -50,12 +50,8 @@ class Settings:
         self.seed: int = scenario["seed"]
         self.segments: int = scenario["segments"]
         self.segment_s: float = scenario["segment_ms"] / 1000
-        video = scenario.get("stream", [scenario.get("video", {})])[0]
-        self.chunk_ms: int = video.get("chunk_ms", 0)
-        # A segment that comes in chunks is filmed during its own frame.
-        filming_s = self.segment_s if self.chunk_ms else 0
-        self.deadline_s: float = filming_s + scenario["deadline_ms"] / 1000
-        self.spread_s: float = filming_s + scenario.get("spread_ms", 0) / 1000
+        self.deadline_s: float = scenario["deadline_ms"] / 1000
+        self.spread_s: float = scenario.get("spread_ms", 0) / 1000
         self.margin_s = self.deadline_s - self.spread_s
         # Phones take turns for a whole frame, so under a short deadline all comes this much sooner.
         self.head_start_s = max(0.0, self.segment_s - self.deadline_s)

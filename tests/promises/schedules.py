@@ -9,7 +9,6 @@ from pathlib import Path
 from typing import Any
 
 from promises.faults import HARMLESS, MACHINE, OPERATOR, Fault, Kind
-from promises.judge.chunk_rules import EARLY_PACKETS
 from promises.judge.judgement import RETURNS, STALLS
 from promises.judge.links import COLLECTORS, STORES, TOWERS
 from promises.judge.outcome_rules import ONLY_STALLED, OVERDUE, OVERRULED, PREVIEWED, WITHHELD
@@ -612,20 +611,6 @@ SCHEDULES = {
         on("host-2", Kind.PAUSE, 1.6, 3.3),
         must_see=["outcomes absent: paused"],
         options=["--set=group.far.coverage=0.5", "--set=group.far.loss=[0.0, 0.9]"],
-        hosts=3,
-    ),
-    # Each block is on air for most of three segments, so a fault meets more of them.
-    "early_start": Schedule(
-        12,
-        on("tower-1", Kind.KILL, 2.4, 5.7)
-        + on("host-2", Kind.KILL, 4.5, 6.5)
-        + on("host-3/0", Kind.KILL, 7.3, 7.3),
-        must_see=[
-            EARLY_PACKETS,
-            "outcomes absent: down",
-            "decoded layers compared with the source",
-        ],
-        options=["--set=video.chunk_ms=100"],
         hosts=3,
     ),
     "hosts_lose_disks": Schedule(

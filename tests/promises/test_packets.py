@@ -2,7 +2,7 @@
 
 import struct
 
-from promises.packets import WHOLE, Packet
+from promises.packets import Packet
 
 DIGEST = 0x1122334455667788
 
@@ -16,19 +16,13 @@ def packet(sources: int, kind: int, row: int, share: bytes, tag: int = DIGEST % 
 
 def test_a_source_packet_gives_its_share_of_the_trailer() -> None:
     trailer = {3: 97, 4: 98, 5: 99}
-    expected = Packet(3, 77, 6, 12, DIGEST, 100, 9, trailer, WHOLE)
-    assert Packet.parse(packet(7, 0, 5, b"abc")) == expected
-    assert Packet.parse(packet(7, 0, 0, b"abc")).trailer == {18: 97, 19: 98}
-    assert Packet.parse(packet(40, 0, 19, b"a")).trailer == {}
+    assert Packet.parse(packet(7, 0, 1, b"abc")) == Packet(3, 77, 6, 12, DIGEST, 100, 9, trailer)
+    assert Packet.parse(packet(7, 0, 6, b"abc")).trailer == {18: 97, 19: 98}
+    assert Packet.parse(packet(40, 0, 20, b"a")).trailer == {}
 
 
 def test_a_coded_share_is_no_part_of_it() -> None:
     assert Packet.parse(packet(7, 2, 1, b"abc")).trailer == {}
-
-
-def test_only_a_source_packet_without_the_trailer_needs_less_than_the_whole_layer() -> None:
-    rows = (0, 10), (0, 20), (2, 10)
-    assert [Packet.parse(packet(40, *row, b"a")).needs for row in rows] == [27.5, WHOLE, WHOLE]
 
 
 def test_a_wrong_tag_is_another_plan() -> None:

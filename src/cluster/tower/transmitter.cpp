@@ -29,7 +29,7 @@ std::map<SlotNumber, std::string> encode_bundles(const FixedRun& run, const Plan
   const Scenario& scenario = run.settings.scenario;
   if (!run.settings.fits(plan)) throw BadInput("the stored plan does not fit the run");
   const std::vector<Bytes> layers = read_layers(scenario, plan.segment);
-  if (!is_plan_of(plan, layers)) {
+  if (contents_of(plan, layers) != plan.contents) {
     throw BadInput("this tower's video differs from the one that was planned");
   }
 

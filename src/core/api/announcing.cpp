@@ -6,11 +6,8 @@ Announcement announcement_of(const Scenario& scenario, const PublicKey& key, Run
   constexpr std::chrono::seconds kLatenessHeld{2};
   // Whoever passes a cluster's packets on has no layers to sign.
   const bool signs_each_packet = run != 0 || scenario.coding.signing == Signing::kPacket;
-  Announcement announcement{.public_key = key,
-                            .run = run,
-                            .seed = scenario.seed,
-                            .signs_each_packet = signs_each_packet,
-                            .comes_in_chunks = scenario.video.comes_in_chunks()};
+  Announcement announcement{
+      .public_key = key, .run = run, .seed = scenario.seed, .signs_each_packet = signs_each_packet};
   // So many segments begin before the first is past holding.
   announcement.window =
       divide_up((scenario.deadline_of(0) + kLatenessHeld).count(), scenario.start_of(1).count());

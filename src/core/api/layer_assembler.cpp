@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "core/coding/chunked_layer.h"
 #include "core/coding/layer_checksum.h"
 
 namespace layercast::inline api {
@@ -57,9 +56,7 @@ std::optional<Bytes> LayerAssembler::decode(const Announcement& announcement, st
 
   // If the layer is not true, some packet is wrong, and nothing tells which.
   shortfall_ = std::numeric_limits<std::size_t>::max();
-  std::optional<Bytes> bytes = verified(announcement, sources);
-  if (bytes && announcement.comes_in_chunks) return joined_chunks(*bytes);
-  return bytes;
+  return verified(announcement, sources);
 }
 
 std::optional<Bytes> LayerAssembler::verified(const Announcement& announcement,

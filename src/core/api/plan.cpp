@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
 #include <limits>
 #include <stdexcept>
 
@@ -10,7 +9,6 @@
 #include "core/planner/run/best_packets.h"
 #include "core/planner/video/cap_choice.h"
 #include "core/scenario/cap.h"
-#include "core/scenario/chunks.h"
 #include "core/scenario/source.h"
 
 namespace layercast::inline api {
@@ -57,12 +55,7 @@ std::vector<std::uint32_t> BroadcastPlan::layer_bytes(std::uint32_t segment) con
   return layer_sizes(scenario, segment % scenario.segments);
 }
 
-std::chrono::nanoseconds BroadcastPlan::chunk_length() const {
-  return std::chrono::milliseconds(state_->planner.scenario().video.chunk_ms);
-}
-
 std::optional<EncoderCap> BroadcastPlan::cap() const {
-  if (state_->planner.scenario().video.comes_in_chunks()) return std::nullopt;
   const std::optional<Cap>& chosen = state_->cap();
   if (!chosen) return std::nullopt;
   const Cap stated = state_->planner.scenario().stated(*chosen);
@@ -75,11 +68,6 @@ std::optional<std::vector<std::uint32_t>> BroadcastPlan::cut_to_fit(
   if (bytes.size() != layers) {
     throw std::invalid_argument(
         fmt::format("there are {} sizes, but the scenario has {} layers", bytes.size(), layers));
-  }
-  if (state_->planner.scenario().video.comes_in_chunks()) {
-    LayerSizes cut = room_for_video(state_->planner.scenario());
-    std::ranges::transform(cut, bytes, cut.begin(), std::ranges::min);
-    return keeps_promises() ? std::optional(cut) : std::nullopt;
   }
   const bool obeys = state_->planner.scenario().video.capped && state_->cap();
   return certified_cut(state_->planner, obeys ? cut_to_cap(*state_->cap(), bytes) : bytes);

@@ -29,9 +29,8 @@ void append(Bytes& message, const auto&... values) {
 
 Bytes preamble(const Announcement& announcement, Signing what) {
   Bytes message;
-  append(message, std::uint32_t{kHeaderVersion}, static_cast<std::uint16_t>(what),
-         static_cast<std::uint16_t>(announcement.comes_in_chunks), announcement.seed,
-         run_of(announcement));
+  append(message, std::uint32_t{kHeaderVersion}, static_cast<std::uint32_t>(what),
+         announcement.seed, run_of(announcement));
   return message;
 }
 

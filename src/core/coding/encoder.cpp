@@ -30,17 +30,11 @@ std::size_t longest_of(std::span<const Bytes> appendices) {
   return longest;
 }
 
-bool agree(const Plan& plan, std::span<const LayerContent> contents) {
-  return std::ranges::equal(plan.contents, contents, [](const auto& planned, const auto& own) {
-    return planned == own || planned == LayerContent{own.bytes};
-  });
-}
-
 // Writes one layer's packets, in the order of their slots.
 class LayerEncoder {
  public:
   LayerEncoder(const Plan& plan, PlanDigest digest, std::uint32_t layer, ByteView bytes,
-               const LayerContent& content, ByteView appendix)
+               ByteView appendix)
       : budget_(plan.allocation.schedule.size()) {
     const LayerAllocation& allocation = plan.allocation.layers[layer - 1];
     const LayerIdentity identity = identity_of(plan, layer, bytes.size());
@@ -55,9 +49,9 @@ class LayerEncoder {
     lines_ = lines_of(payload_bytes());
     sources_.cut(bytes, identity.packet_bytes, payload_bytes());
     if (has_trailer(identity.header_version)) {
-      write_shares(trailer_of(content), sources_.packets(), identity.packet_bytes);
+      write_shares(trailer_of(plan.contents[layer - 1]), sources_.packets(), identity.packet_bytes);
     } else {
-      head_.stored_content = content;
+      head_.stored_content = plan.contents[layer - 1];
     }
     write_shares(appendix, sources_.packets(), identity.payload_bytes());
     prepare_rows(allocation);
@@ -152,10 +146,6 @@ std::vector<LayerContent> contents_of(const Plan& plan, std::span<const Bytes> l
   return contents;
 }
 
-bool is_plan_of(const Plan& plan, std::span<const Bytes> layers) {
-  return agree(plan, contents_of(plan, layers));
-}
-
 EncodedSegment::EncodedSegment(const Plan& plan, std::span<const Bytes> layers,
                                std::span<const Bytes> appendices)
     : run_(plan.run),
@@ -164,14 +154,12 @@ EncodedSegment::EncodedSegment(const Plan& plan, std::span<const Bytes> layers,
       slots_(plan.allocation.schedule.size(), SlotState::kIdle),
       payload_bytes_(slots_.size()),
       packets_(slots_.size() * slot_stride(packet_bytes_)) {
-  ensure(is_consistent(plan));
-  const std::vector<LayerContent> contents = contents_of(plan, layers);
-  ensure(agree(plan, contents));
+  ensure(is_consistent(plan) && contents_of(plan, layers) == plan.contents);
   ensure(appendices.empty() || appendices.size() == layers.size());
   const std::size_t stride = slot_stride(packet_bytes_);
   const PlanDigest its_digest = digest(plan);
   for (std::uint32_t layer = 1; layer <= layers.size(); ++layer) {
-    LayerEncoder encoder(plan, its_digest, layer, layers[layer - 1], contents[layer - 1],
+    LayerEncoder encoder(plan, its_digest, layer, layers[layer - 1],
                          appendices.empty() ? ByteView() : appendices[layer - 1]);
     for (std::uint32_t slot = 0; slot < slots_.size(); ++slot) {
       if (plan.allocation.schedule[slot] != layer) continue;

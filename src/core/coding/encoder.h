@@ -13,13 +13,10 @@ namespace layercast::inline coding {
 // Each layer's length and checksum, as this plan records them. Its own contents are not read.
 std::vector<LayerContent> contents_of(const Plan& plan, std::span<const Bytes> layers);
 
-// Whether the layers have the plan's lengths, and the checksums that it records.
-bool is_plan_of(const Plan& plan, std::span<const Bytes> layers);
-
 // Every packet of one segment: a pure function of the plan and the source.
 class EncodedSegment {
  public:
-  // The layers must be those of the plan, by is_plan_of().
+  // The layers must be those of the plan: contents_of(plan, layers) == plan.contents.
   // With an appendix for each layer, such as its signature, each packet ends in a share of that. It
   // is coded as the trailer is, and leaves the bytes before it as they were. Phones cannot play
   // such a segment's air().

@@ -69,16 +69,16 @@ LayerChecksum::LayerChecksum(const LayerIdentity& identity) : identity_(identity
     split_key();
 }
 
-// Each of the last packets has one byte of the trailer.
+// Each of the first packets has one byte of the trailer.
 void LayerChecksum::split_key() {
-  const std::size_t others = key_.packets.size() - kTrailerBytes;
+  const auto others = key_.packets.begin() + kTrailerBytes;
+  const HashKey of_others{{others, key_.packets.end()}, key_.points, {}};
   alignas(kCacheLine) std::array<std::uint8_t, kCacheLine> zeros{};
   HashState state{};
-  chosen_kernel().hash->absorb({zeros.data(), std::vector<Place>(others), 0, 1}, key_, state, {});
+  chosen_kernel().hash->absorb({zeros.data(), std::vector<Place>(of_others.packets.size()), 0, 1},
+                               of_others, state, {});
   of_empty_shares_ = state[0];
-  trailer_key_ = {
-      {key_.packets.end() - kTrailerBytes, key_.packets.end()}, key_.points, key_.blanks};
-  for (Blank& blank : trailer_key_->blanks) blank.packet -= others;
+  trailer_key_ = {{key_.packets.begin(), others}, key_.points, key_.blanks};
 }
 
 Checksum LayerChecksum::of(ByteView layer) const {
@@ -142,9 +142,9 @@ bool LayerChecksum::absorb_only_shares(const Strip& line, std::span<const Place>
                                        const Kernel& kernel, HashState& hash) const {
   std::uint8_t any = 0;
 #pragma GCC unroll 8
-  for (const Place place : sources.first(sources.size() - kTrailerBytes)) any |= line.base[place];
+  for (const Place place : sources.subspan(kTrailerBytes)) any |= line.base[place];
   if (any != 0) return false;
-  kernel.hash->absorb({line.base, sources.last(kTrailerBytes), line.at / kCacheLine, 1},
+  kernel.hash->absorb({line.base, sources.first(kTrailerBytes), line.at / kCacheLine, 1},
                       *trailer_key_, hash, {});
   for (HashLane& lane : hash) lane = {lane[0] ^ of_empty_shares_[0], lane[1] ^ of_empty_shares_[1]};
   return true;

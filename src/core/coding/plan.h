@@ -34,8 +34,7 @@ struct Allocation {
 
 struct LayerContent {
   std::uint32_t bytes = 0;
-  // By LayerChecksum. It is zeros in a plan that is made before the bytes exist.
-  Checksum checksum;
+  Checksum checksum;  // By LayerChecksum.
 
   bool operator==(const LayerContent&) const = default;
 };

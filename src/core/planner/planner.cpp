@@ -44,12 +44,7 @@ Plan plan_with(const Planner& planner, RunId run, std::uint32_t segment,
   for (std::size_t group = 0; group < scenario.groups.size(); ++group)
     plan.predicted.push_back(predicted_share(planner, plan, group));
   for (const Mode& mode : scenario.modes) plan.mode_bytes.push_back(mode.packet_bytes);
-  if (scenario.video.comes_in_chunks()) {
-    for (const Bytes& layer : layers)
-      plan.contents.push_back({static_cast<std::uint32_t>(layer.size())});
-  } else {
-    plan.contents = contents_of(plan, layers);
-  }
+  plan.contents = contents_of(plan, layers);
   return plan;
 }
 

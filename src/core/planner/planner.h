@@ -43,8 +43,6 @@
 // Fixed bearers are first those of the smallest budget. The run is then planned again in the modes
 // that the tables expect to make most of its own budget.                 run/bearers_for_budget.h
 //
-// A video in chunks is a run of one size, with some slots before each frame.     run/early_slots.h
-//
 // The segments that planned events touch are a run of their own, with a planner of its own, on the
 // channels of that time. All share one spread.                           run/event_timeline.h
 //

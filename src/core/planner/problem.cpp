@@ -38,19 +38,9 @@ std::vector<std::vector<std::uint32_t>> segments_of(const Scenario& scenario,
   const RangeSet planned = scenario.planned_segments();
   for (const Range range : planned.ranges()) {
     for (std::uint32_t segment = range.begin; segment < range.end; ++segment)
-      segments[classes.size() == 1 ? 0 : indices.at(layer_sizes(scenario, segment))].push_back(
-          segment);
+      segments[indices.at(layer_sizes(scenario, segment))].push_back(segment);
   }
   return segments;
-}
-
-LayerSizes mean_video_of(const Scenario& scenario) {
-  std::vector<std::uint64_t> sums(scenario.video.layers());
-  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment)
-    std::ranges::transform(sums, layer_sizes(scenario, segment), sums.begin(), std::plus());
-  LayerSizes mean;
-  for (const std::uint64_t sum : sums) mean.push_back(divide_up(sum, scenario.segments));
-  return mean;
 }
 
 std::vector<std::uint8_t> modes_of(const Scenario& scenario, std::size_t layer) {
@@ -98,10 +88,6 @@ std::vector<SizeClass> size_classes(const Scenario& scenario) {
   std::vector<SizeClass> classes;
   std::map<LayerSizes, std::size_t> known;
   const RangeSet planned = scenario.planned_segments();
-  if (scenario.video.comes_in_chunks()) {
-    const auto first = static_cast<std::uint32_t>(planned.ranges().front().begin);
-    return {{coded_sizes(scenario, first), 1, first}};
-  }
   for (const Range range : planned.ranges()) {
     for (std::uint32_t segment = range.begin; segment < range.end; ++segment) {
       const auto [place, is_new] =
@@ -141,7 +127,6 @@ Problem::Problem(const Scenario& scenario)
     is_promised_.push_back(std::ranges::any_of(
         promises_, [&](const Promise& promise) { return promise.needs(layer); }));
   }
-  if (scenario.video.comes_in_chunks()) mean_video_ = mean_video_of(scenario);
   for (const Ladder& ladder : ladders_) lowest_targets_.push_back(ladder.end);
   for (const Promise& promise : promises_)
     lowest_targets_[promise.stream] = std::min(lowest_targets_[promise.stream], promise.end);
@@ -216,14 +201,6 @@ std::uint32_t Problem::source_packets(const LayerSizes& sizes, std::size_t layer
       std::all_of(sizes.begin() + layer, sizes.begin() + lowest_targets_[stream],
                   std::logical_not());
   return is_only_headers ? 1 : divide_up(sizes[layer], scenario_->packet_bytes_in(mode));
-}
-
-std::vector<LayerSupply> Problem::supplies(const LayerSizes& sizes,
-                                           std::span<const std::uint8_t> modes) const {
-  std::vector<LayerSupply> all;
-  while (scenario_->video.comes_in_chunks() && all.size() < sizes.size())
-    all.emplace_back(*scenario_, sizes[all.size()], modes[all.size()]);
-  return all;
 }
 
 RandomCode Problem::plain_code(std::size_t layer) const {

@@ -12,7 +12,6 @@
 
 #include "core/base/made_once.h"
 #include "core/planner/channels/phone_sets.h"
-#include "core/scenario/chunks.h"
 #include "core/scenario/scenario.h"
 
 namespace layercast::inline planner {
@@ -92,13 +91,6 @@ class Problem {
   std::vector<SizeClass> classes_met_by(const Attendance& attendance, const Group& group) const;
   // Rounded up, so that no layer is empty that some segment has.
   const LayerSizes& mean_sizes() const { return mean_sizes_; }
-  // The video that a segment of these sizes carries. In chunks, that is the mean of the run.
-  const LayerSizes& video_in(const LayerSizes& sizes) const {
-    return mean_video_.empty() ? sizes : mean_video_;
-  }
-  // For each layer in its mode, or none if the video comes whole.
-  std::vector<LayerSupply> supplies(const LayerSizes& sizes,
-                                    std::span<const std::uint8_t> modes) const;
   std::size_t layers() const { return mean_sizes_.size(); }
   std::uint32_t largest_budget() const;
   std::uint32_t within_limits(double slots) const;
@@ -134,7 +126,6 @@ class Problem {
   std::vector<Promise> promises_;
   std::vector<SizeClass> classes_;
   LayerSizes mean_sizes_;
-  LayerSizes mean_video_;
   std::vector<std::vector<std::uint8_t>> modes_;
   std::vector<bool> is_promised_;
   // For each stream, as a number in the plan.

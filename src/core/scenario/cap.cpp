@@ -27,14 +27,6 @@ std::uint32_t least_for_which(std::uint32_t low, std::uint32_t high, const auto&
   return high;
 }
 
-LayerSizes scaled_to_cap(const Cap& cap, const LayerSizes& sizes) {
-  if (weighted_slots(cap, sizes) <= cap.slots) return sizes;
-  const auto is_full = [&](std::uint32_t bytes) {
-    return weighted_slots(cap, with_largest_layer(sizes, bytes + 1)) > cap.slots;
-  };
-  return with_largest_layer(sizes, least_for_which(1, std::ranges::max(sizes), is_full));
-}
-
 }  // namespace
 
 std::uint32_t weighted_slots(const Cap& cap, const LayerSizes& sizes) {
@@ -51,13 +43,15 @@ LayerSizes with_largest_layer(LayerSizes sizes, std::uint32_t bytes) {
 }
 
 LayerSizes cut_to_cap(const Cap& cap, LayerSizes sizes) {
-  if (cap.peak.empty()) return scaled_to_cap(cap, sizes);
-  std::ranges::transform(sizes, scaled_to_cap(cap, cap.peak), sizes.begin(), std::ranges::min);
-  return sizes;
+  if (weighted_slots(cap, sizes) <= cap.slots) return sizes;
+  const auto is_full = [&](std::uint32_t bytes) {
+    return weighted_slots(cap, with_largest_layer(sizes, bytes + 1)) > cap.slots;
+  };
+  return with_largest_layer(sizes, least_for_which(1, std::ranges::max(sizes), is_full));
 }
 
 std::uint32_t slots_that_cut_nothing(const Scenario& scenario) {
-  std::uint32_t most = std::max(weighted_slots(*scenario.video.cap, scenario.video.cap->peak), 1U);
+  std::uint32_t most = 1;
   for (std::uint32_t segment = 0; segment < scenario.segments; ++segment)
     most = std::max(most, weighted_slots(*scenario.video.cap, uncut_sizes(scenario, segment)));
   return most;

@@ -26,9 +26,8 @@ constexpr std::size_t kSlots = std::size_t{2} * kWordSlots;
 // For each mode, how many of its slots each block hears.
 std::vector<std::vector<int>> sample_blocks(const Scenario& scenario, double coverage,
                                             const RadioLink& link) {
-  const double block_ms =
-      scenario.filming_ms() - scenario.video.chunk_ms + scenario.segment_ms +
-      scenario.spread_ms.value_or(longest_spread_ms(scenario.deadline_ms, scenario.segment_ms));
+  const double block_ms = scenario.segment_ms + scenario.spread_ms.value_or(longest_spread_ms(
+                                                    scenario.deadline_ms, scenario.segment_ms));
   std::array<double, kSlots> slots_ms{};
   for (std::size_t slot = 0; slot < kSlots; ++slot) slots_ms[slot] = block_ms * slot / kSlots;
   RadioBlock block(link, 0, slots_ms, scenario.groups.front().loss.span);

@@ -115,8 +115,7 @@ Scenario under_events(const Scenario& scenario, const StruckSegments& struck) {
 
 bool is_at_edge_of_part(const Scenario& during, std::uint32_t segment) {
   if (!during.part) return false;
-  const std::uint64_t on_air =
-      1 + divide_up(during.filming_ms() + during.spread().ms, during.segment_ms);
+  const std::uint64_t on_air = 1 + divide_up(during.spread_ms.value_or(0), during.segment_ms);
   return std::ranges::none_of(during.part->ranges(), [&](Range range) {
     return range.begin + on_air <= segment && segment + on_air < range.end;
   });

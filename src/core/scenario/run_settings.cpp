@@ -157,7 +157,6 @@ Json document_of(const Video& video, std::size_t index) {
   };
   Json table{{"variation", stream.variation}, {"layering_overhead", video.layering_overhead}};
   if (video.capped) table.update({{"capped", true}, {"keep_bytes", video.keep_bytes}});
-  if (video.comes_in_chunks()) table["chunk_ms"] = video.chunk_ms;
   if (video.cap) table["cap"] = cap_document(*video.cap);
   if (!stream.name.empty()) table["name"] = stream.name;
   if (stream.renditions) table["renditions"] = true;
@@ -211,7 +210,6 @@ Json document_of(const Scenario& scenario) {
       table["stream"].push_back(document_of(video, stream));
   }
   if (scenario.spread_ms) table["spread_ms"] = *scenario.spread_ms;
-  if (scenario.early_slots) table["early_slots"] = *scenario.early_slots;
   if (scenario.modes.empty()) table["packet_bytes"] = scenario.packet_bytes;
   for (const Mode& mode : scenario.modes) {
     table["mode"].push_back({{"name", mode.name}, {"packet_bytes", mode.packet_bytes}});

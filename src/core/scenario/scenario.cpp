@@ -43,12 +43,6 @@ bool Video::has_only_renditions() const {
   return std::ranges::all_of(streams, &VideoStream::renditions);
 }
 
-void Scenario::settle(Spread chosen) {
-  spread_ms = chosen.ms;
-  spread_edge = chosen.edge_percent;
-  if (video.comes_in_chunks()) early_slots = chosen.early_slots;
-}
-
 std::size_t Scenario::place_of(std::size_t group) const {
   const std::string& place = groups[group].place;
   while (!place.empty() && group > 0 && groups[group - 1].place == place) --group;

@@ -31,9 +31,6 @@ struct Cap {
   // For each layer. One that nobody is promised weighs nothing.
   std::vector<double> slots_per_packet;
   std::vector<std::uint32_t> packet_bytes;
-  // Only of a video in chunks: the most that each layer has uncut. These sizes are what is weighed
-  // and scaled down, and each layer is then held to its own.
-  LayerSizes peak;
 };
 
 // One camera.
@@ -68,11 +65,6 @@ struct Video {
   double keep_bytes = 0.95;
   // Unset until the planner has chosen.
   std::optional<Cap> cap;
-  // The encoder hands a segment over in chunks of this length, so its first packets go on air while
-  // it is being filmed. That saves about 9% of the slots under long fades. It is off, because it
-  // needs such an encoder, and every segment takes the room of the largest. Turn it on for a live
-  // encoder with a fixed or capped rate. See journal/decisions/early-start.md.
-  std::uint32_t chunk_ms = 0;
 
   std::uint32_t layers() const { return static_cast<std::uint32_t>(sizes.front().size()); }
   Ladder ladder(std::size_t stream) const { return ladder(stream, layers()); }
@@ -82,7 +74,6 @@ struct Video {
   std::size_t stream_of(std::size_t layer) const;
   // Of any one stream.
   std::uint32_t most_layers() const;
-  bool comes_in_chunks() const { return chunk_ms > 0; }
   bool varies() const;
   bool has_files() const;
   bool has_only_renditions() const;
@@ -260,8 +251,6 @@ struct Scenario {
   // Unset until the user or the planner has chosen. The edge is always the planner's choice.
   std::optional<std::uint32_t> spread_ms;
   std::uint32_t spread_edge = 0;
-  // Of a video in chunks, as in Spread. Unset until the planner has chosen.
-  std::optional<std::uint32_t> early_slots;
   std::optional<AirWindows> air;
   std::optional<Carrier> carrier;
   std::vector<Mode> modes;
@@ -322,14 +311,8 @@ struct Scenario {
   // What a budget takes of the carrier, if there are both. It may be more than all of it.
   std::optional<double> carrier_share(std::optional<std::uint32_t> slots) const;
   std::optional<double> mhz(std::optional<std::uint32_t> slots) const;
-  FrameTiming timing() const { return timing_of(budget); }
-  FrameTiming timing_of(std::uint32_t slots) const {
-    return {slots, 1.0 * segment_ms, air, 1.0 * video.chunk_ms};
-  }
-  Spread spread() const { return {spread_ms.value_or(0), spread_edge, early_slots.value_or(0)}; }
-  void settle(Spread chosen);
-  // How much of a segment's own frame its filming takes: all or none.
-  std::uint32_t filming_ms() const { return video.comes_in_chunks() ? segment_ms : 0; }
+  FrameTiming timing() const { return {budget, static_cast<double>(segment_ms), air}; }
+  Spread spread() const { return {spread_ms.value_or(0), spread_edge}; }
   // Takes time and memory in proportion to the budget, so keep the result.
   Timeline timeline() const { return {timing(), spread(), deadline_ms, extra_head_start}; }
   std::uint32_t packet_bytes_in(std::size_t mode) const {
@@ -338,8 +321,8 @@ struct Scenario {
 
   SegmentTimes times() const {
     using std::chrono::milliseconds;
-    return {milliseconds(segment_ms), milliseconds(filming_ms() + spread().ms),
-            milliseconds(filming_ms() + deadline_ms), extra_head_start};
+    return {milliseconds(segment_ms), milliseconds(spread().ms), milliseconds(deadline_ms),
+            extra_head_start};
   }
   Duration start_of(std::uint32_t segment) const { return times().frame_start(segment); }
   Duration deadline_of(std::uint32_t segment) const { return times().deadline(segment); }

@@ -10,7 +10,6 @@
 #include "core/base/random.h"
 #include "core/coding/air.h"
 #include "core/coding/checksum.h"
-#include "core/scenario/chunks.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -92,7 +91,7 @@ Scenario with_video_pinned(Scenario scenario) {
   std::vector<std::vector<std::uint64_t>> hashes(
       std::min<std::size_t>(scenario.video.sizes.size(), scenario.segments));
   for (std::uint32_t row = 0; row < hashes.size(); ++row) {
-    for (const Bytes& layer : read_video_layers(scenario, row))
+    for (const Bytes& layer : read_layers(scenario, row))
       hashes[row].push_back(checksum(layer).low);
   }
   scenario.video.hashes = std::move(hashes);
@@ -104,7 +103,7 @@ Bytes made_up_layer(const Scenario& scenario, std::uint32_t segment, std::uint32
   return synthetic_bytes(Random(Stream::kLayerBytes, {scenario.seed, segment, layer}), size);
 }
 
-std::vector<Bytes> read_video_layers(const Scenario& scenario, std::uint32_t segment) {
+std::vector<Bytes> read_layers(const Scenario& scenario, std::uint32_t segment) {
   const Video& video = scenario.video;
   const auto row = static_cast<std::uint32_t>(segment % video.sizes.size());
   std::vector<Bytes> layers;
@@ -115,12 +114,6 @@ std::vector<Bytes> read_video_layers(const Scenario& scenario, std::uint32_t seg
                          ? made_up_layer(scenario, segment, layer, size)
                          : pinned_bytes(video, row, layer - 1, size));
   }
-  return layers;
-}
-
-std::vector<Bytes> read_layers(const Scenario& scenario, std::uint32_t segment) {
-  std::vector<Bytes> layers = read_video_layers(scenario, segment);
-  if (scenario.video.comes_in_chunks()) return in_even_chunks(scenario, layers);
   return layers;
 }
 

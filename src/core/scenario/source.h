@@ -18,7 +18,7 @@ std::string counting_from(std::string pattern, const std::string& name, const st
 // Fills in the {segment} and {layer} of its files. Here, both count from 0.
 Path layer_file(const VideoStream& stream, std::uint32_t segment, std::uint32_t layer);
 
-// The video's own bytes, before any cap and after it.
+// Before any cap, and as they go on air.
 LayerSizes uncut_sizes(const Scenario& scenario, std::uint32_t segment);
 LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment);
 
@@ -34,8 +34,6 @@ Bytes made_up_layer(const Scenario& scenario, std::uint32_t segment, std::uint32
 
 // Each layer's bytes. Throws BadInput if a file of the video is unreadable, has changed size, or is
 // not the one that was pinned.
-std::vector<Bytes> read_video_layers(const Scenario& scenario, std::uint32_t segment);
-// The same as they are coded, which differs only for a video in chunks.
 std::vector<Bytes> read_layers(const Scenario& scenario, std::uint32_t segment);
 
 }  // namespace layercast::inline scenario

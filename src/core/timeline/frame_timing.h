@@ -17,8 +17,6 @@ struct FrameTiming {
   std::uint32_t slots = 0;
   double segment_ms = 0;
   std::optional<AirWindows> air;
-  // The encoder hands a segment over in chunks of this length, or whole if it is 0.
-  double chunk_ms = 0;
 
   // The share of the time that is on air. A period that the frame cuts short changes it.
   double air_share() const { return slot_ms() * slots / segment_ms; }

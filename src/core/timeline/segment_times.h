@@ -13,9 +13,6 @@ namespace layercast::inline timeline {
 //
 //   frame_start        frame_start of the next       block_end      deadline
 //        |--------- its frame ---------|---- the spread ----|-- margin --|
-//
-// A segment that comes in chunks is filmed during its frame, so its spread and its deadline are
-// here a frame longer than the scenario says.
 class SegmentTimes {
  public:
   constexpr SegmentTimes(Duration frame, Duration spread, Duration deadline,

@@ -9,13 +9,6 @@
 // So a block has a thin head, a full middle and a thin tail, and an edge of E slots to itself at
 // each end. Where Z exceeds B, all the segments whose span covers a slot take turns at it. Every
 // frame is dealt alike, so each block has exactly B slots and no slot has two owners.
-//
-// A segment that comes in chunks is still being filmed during its own frame. It has only its early
-// slots there, evenly from the first chunk on. The rest of its block follows as above, a frame
-// later and with no edge at its head:
-//
-//   frame n        frame n + 1      frame n + 2
-//   ..#..#..#..#..|#.#..#..#..#..#..|#.#..#..#..#.###
 #pragma once
 
 #include <algorithm>
@@ -35,8 +28,6 @@ struct Spread {
   std::uint32_t ms = 0;
   // E, in percent of Z or of a frame, whichever is less. At most kMaxEdgePercent.
   std::uint32_t edge_percent = 0;
-  // Of a segment that comes in chunks. A block takes no more than an even spacing would give it.
-  std::uint32_t early_slots = 0;
 
   auto operator<=>(const Spread&) const = default;
 };
@@ -51,9 +42,6 @@ constexpr std::uint32_t longest_spread_ms(std::uint32_t deadline_ms, std::uint32
   return std::min(deadline_ms - std::min(kLeastMarginMs, (deadline_ms + 3) / 4),
                   kMaxSpreadSegments * segment_ms);
 }
-
-// The share of a block's slots that an even spacing puts before its segment is whole.
-double even_early_share(const FrameTiming& frame, std::uint32_t spread_ms);
 
 // A slot by its owner. A block's slots are numbered from 0, in the order of time.
 struct BlockSlot {
@@ -75,9 +63,7 @@ class Timeline : public SegmentTimes {
 
   // For each slot of a block, how many slots after the first of its segment's frame it comes.
   std::span<const std::uint64_t> offsets() const { return offsets_; }
-  // How many of them, from the first, are on air while the segment is being filmed.
-  std::uint32_t early_slots() const { return early_slots_; }
-  // From the first slot of its frame to the last of a block, both included.
+  // From the first slot of a block to its last, both included.
   std::uint64_t span_slots() const { return offsets_.back() + 1; }
   // When the slot at that offset starts, from the start of the segment's frame.
   double offset_ms(std::uint64_t offset) const;
@@ -90,7 +76,6 @@ class Timeline : public SegmentTimes {
 
  private:
   FrameTiming frame_;
-  std::uint32_t early_slots_ = 0;
   std::vector<std::uint64_t> offsets_;
   std::vector<std::uint32_t> block_slots_;  // For each slot of a frame.
 };

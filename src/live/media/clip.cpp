@@ -46,19 +46,7 @@ std::size_t Clip::picture_bytes() const {
   return bytes;
 }
 
-Bytes packed_clip(const Clip& clip) { return packed_rest(clip, {}); }
-
-Bytes packed_ahead(std::uint32_t track, ByteView bytes, bool is_first) {
-  wire::PackedClip message;
-  wire::PackedClip::Piece& piece = *message.add_ahead();
-  piece.set_track(track);
-  piece.set_data(std::string(as_text(bytes)));
-  return bytes_in(std::string(is_first ? 1 : 0, '\0') + message.SerializeAsString());
-}
-
-Bytes packed_rest(const Clip& clip, const BytesAhead& ahead) {
-  const bool is_in_pieces = !std::ranges::all_of(ahead, &Bytes::empty);
-  std::vector<ByteView> unused(ahead.begin(), ahead.end());
+Bytes packed_clip(const Clip& clip) {
   wire::PackedClip message;
   message.set_start(clip.start.count());
   message.set_length(clip.length.count());
@@ -74,13 +62,8 @@ Bytes packed_rest(const Clip& clip, const BytesAhead& ahead) {
     packed.set_pts(unit.pts.count());
     packed.set_pts_after_dts((unit.pts - unit.dts).count());
     packed.set_is_key(unit.is_key);
-    ByteView& guess = unused.at(unit.track);
-    const std::size_t gone = std::ranges::mismatch(guess, unit.bytes).in1 - guess.begin();
-    guess = guess.subspan(gone);
-    packed.set_bytes_ahead(gone);
-    packed.set_data(std::string(as_text(ByteView(unit.bytes).subspan(gone))));
+    packed.set_data(std::string(as_text(unit.bytes)));
   }
-  if (is_in_pieces) return bytes_in(message.SerializeAsString());
   using google::protobuf::io::CodedOutputStream;
   const auto size = static_cast<std::uint32_t>(message.ByteSizeLong());
   Bytes bytes(CodedOutputStream::VarintSize32(size) + size);
@@ -94,7 +77,6 @@ std::optional<Clip> unpacked_clip(ByteView bytes) {
   int size = 0;
   if (!stream.ReadVarintSizeAsInt(&size)) return std::nullopt;
   const ByteView rest = bytes.subspan(stream.CurrentPosition());
-  if (size == 0) size = static_cast<int>(rest.size());
   wire::PackedClip message;
   if (std::cmp_less(rest.size(), size) || !message.ParseFromArray(rest.data(), size))
     return std::nullopt;
@@ -106,26 +88,17 @@ std::optional<Clip> unpacked_clip(ByteView bytes) {
     clip.tracks.push_back({static_cast<std::uint8_t>(track.type()), bytes_in(track.descriptors())});
   }
   if (clip.tracks.empty() || clip.tracks.size() > kMaxTracks) return std::nullopt;
-  std::array<std::string, kMaxTracks> ahead;
-  for (const wire::PackedClip::Piece& piece : message.ahead()) {
-    if (piece.track() >= kMaxTracks) return std::nullopt;
-    ahead[piece.track()] += piece.data();
-  }
-  std::vector<std::string_view> unused(ahead.begin(), ahead.end());
   for (const wire::PackedClip::Unit& unit : message.units()) {
-    if (unit.track() >= clip.tracks.size() || unit.bytes_ahead() > unused[unit.track()].size() ||
-        !is_within_a_cycle(unit.pts()) || !is_within_a_cycle(unit.pts_after_dts())) {
+    if (unit.track() >= clip.tracks.size() || !is_within_a_cycle(unit.pts()) ||
+        !is_within_a_cycle(unit.pts_after_dts())) {
       return std::nullopt;
     }
-    std::string_view& guess = unused[unit.track()];
-    clip.units.push_back(
-        {.track = unit.track(),
-         .stream_id = static_cast<std::uint8_t>(unit.stream_id()),
-         .pts = MediaTime(unit.pts()),
-         .dts = MediaTime(unit.pts() - unit.pts_after_dts()),
-         .is_key = unit.is_key(),
-         .bytes = bytes_in(std::string(guess.substr(0, unit.bytes_ahead())) + unit.data())});
-    guess.remove_prefix(unit.bytes_ahead());
+    clip.units.push_back({.track = unit.track(),
+                          .stream_id = static_cast<std::uint8_t>(unit.stream_id()),
+                          .pts = MediaTime(unit.pts()),
+                          .dts = MediaTime(unit.pts() - unit.pts_after_dts()),
+                          .is_key = unit.is_key(),
+                          .bytes = bytes_in(unit.data())});
   }
   return clip;
 }

@@ -1,7 +1,6 @@
 // Pictures and their sound, as an encoder made them and without a container.
 #pragma once
 
-#include <array>
 #include <chrono>
 #include <cstdint>
 #include <optional>
@@ -70,16 +69,7 @@ struct Clip {
 // and repeats its tables.
 Bytes packed_clip(const Clip& clip);
 
-// For each track, the bytes that have gone before the rest of a clip.
-using BytesAhead = std::array<Bytes, kMaxTracks>;
-
-// A clip in pieces, which are joined on the way. The first pieces are any bytes that are taken for
-// the start of a track. The last has all else, whether or not that guess was right.
-Bytes packed_ahead(std::uint32_t track, ByteView bytes, bool is_first);
-Bytes packed_rest(const Clip& clip, const BytesAhead& ahead);
-
-// Any bytes may follow a clip that is in one piece. Nothing unless it is whole, and within the
-// limits above.
+// Any bytes may follow the clip. Nothing unless it is whole, and within the limits above.
 std::optional<Clip> unpacked_clip(ByteView bytes);
 
 }  // namespace layercast::inline live

@@ -37,8 +37,7 @@ void Playout::hear(ByteView datagram, Instant now) {
   if (const auto earlier = unvouched_.extract(packet->segment)) held.tally = earlier.mapped();
   held.tally.add(header);
   if (is_trusted(*packet))
-    held.hear_start(now - timeline_.start_of_slot(timeline_.run_slot({0, slot})),
-                    slot < timeline_.early_slots());
+    held.start = std::min(held.start, now - timeline_.start_of_slot(timeline_.run_slot({0, slot})));
   if (layers.empty() || held.is_played || now > held.start + timeline_.deadline(0) + kGrace) return;
   held.report.rendition = layers.back().layer;
   held.report.decoded = now - held.start;
@@ -47,13 +46,6 @@ void Playout::hear(ByteView datagram, Instant now) {
     if (has_renditions_) held.layers.clear();
     held.layers.push_back(std::move(layer.bytes));
   }
-}
-
-// An encoder may be late with a segment's end, and its other packets are then late too.
-void Playout::Held::hear_start(Instant by, bool is_early) {
-  if (is_early && was_whole) return;
-  start = is_early || was_whole ? std::min(start, by) : by;
-  was_whole = !is_early;
 }
 
 // Where only layers are signed, nobody else sends. Yet one stray datagram must not end all play.

@@ -70,15 +70,12 @@ class Playout {
 
  private:
   struct Held {
-    void hear_start(Instant by, bool is_early);
-
     Instant start;
     ReceiveReport report;
     PacketTally tally;
     std::vector<Bytes> layers;
     bool is_best = false;
     bool is_played = false;
-    bool was_whole = false;  // When some packet that has come was sent.
   };
 
   bool is_trusted(const HeardPacket& packet) const;

@@ -27,8 +27,6 @@ class Cutter {
   std::vector<Clip> finish();
   // Whether the latest GOP ended with no key frame to go on from it.
   bool has_broken_off() const { return has_broken_off_; }
-  // The GOP that it is in, as far as it has come.
-  const std::optional<Clip>& open_gop() const { return open_; }
 
  private:
   void take(std::vector<Demuxed> found);

@@ -39,7 +39,6 @@ class EncoderInput {
   // Call it often, for what no read announces: a stall, or a new writer of a named pipe.
   void look(Instant now);
   bool has_ended() const { return has_ended_; }
-  const std::optional<Clip>& open_gop() const { return cutter_.open_gop(); }
 
  private:
   bool has_stalled(Instant now) const;

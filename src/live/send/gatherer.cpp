@@ -81,12 +81,6 @@ bool Gatherer::wants(std::size_t rendition) const {
   return feeds_[rendition].length() < 3 * segment_;
 }
 
-std::vector<const Clip*> Gatherer::held(std::size_t rendition) const {
-  std::vector<const Clip*> gops;
-  for (const Clip& gop : feeds_[rendition].gops) gops.push_back(&gop);
-  return gops;
-}
-
 bool Gatherer::is_finished() const {
   return std::ranges::all_of(feeds_,
                              [](const Feed& feed) { return feed.has_ended && feed.gops.empty(); });

@@ -45,8 +45,6 @@ class Gatherer {
   // False once it holds enough of that one for the next segment. A file need not be read further.
   bool wants(std::size_t rendition) const;
   bool is_finished() const;
-  // Its GOPs that are in no segment yet, until the next call that changes anything.
-  std::vector<const Clip*> held(std::size_t rendition) const;
 
  private:
   struct Gop : Clip {

@@ -31,7 +31,6 @@ LiveSender::LiveSender(Loop& loop, Parts parts)
     : loop_(loop),
       parts_(std::move(parts)),
       frame_(parts_.plan.start(1)),
-      comes_in_chunks_(parts_.plan.chunk_length() > 0s),
       is_live_(!std::ranges::all_of(parts_.inputs, &OpenInput::is_file)),
       gatherer_(parts_.inputs.size(), std::chrono::round<MediaTime>(frame_),
                 [this](const Complaint& complaint) { complain(complaint); }),
@@ -70,7 +69,6 @@ void LiveSender::step() {
   const Instant now = BootClock::now();
   gather(now);
   if (!waiting_.empty() && !is_preparing_ && may_begin_first(now)) begin_first(now);
-  if (comes_in_chunks_ && is_live_) filmed_ ? film(now) : begin_filming(now);
   for (std::size_t index = 0; index < inputs_.size(); ++index) {
     if (!parts_.inputs[index].is_file || gatherer_.wants(index)) inputs_[index].read_on();
   }
@@ -93,7 +91,7 @@ void LiveSender::gather(Instant now) {
     std::optional<RenditionClips> clips = gatherer_.take(now);
     if (!clips) return;
     if (std::ssize(waiting_) > kLongestFlush / frame_ + 1) skip_first();
-    waiting_.push_back({*std::move(clips), now, std::exchange(filmed_, nullptr)});
+    waiting_.push_back({*std::move(clips), now});
     last_gathered_ = now;
     has_begun_ = true;
   }
@@ -127,12 +125,9 @@ void LiveSender::begin_first(Instant now) {
   waiting_.pop_front();
   is_preparing_ = true;
   const auto prepared = std::make_shared<Prepared>();
-  if (segment.filmed && pacer_.is_past(segment.filmed->number())) segment.filmed.reset();
-  const std::uint32_t number = segment.filmed ? segment.filmed->number() : pacer_.next_number(now);
   worker_.submit(
-      [this, prepared, number, filmed = segment.filmed, clips = std::move(segment.clips)] {
-        *prepared = comes_in_chunks_ ? finish(*(filmed ? filmed : open(number)), clips)
-                                     : prepare(number, clips);
+      [this, prepared, number = pacer_.next_number(now), clips = std::move(segment.clips)] {
+        *prepared = prepare(number, clips);
       },
       [this, prepared, since = segment.since] {
         SendReport& report = prepared->report;
@@ -144,79 +139,6 @@ void LiveSender::begin_first(Instant now) {
         is_preparing_ = false;
         step();
       });
-}
-
-// A segment that waits for its turn has the older pictures, unless the pacer has refused it.
-void LiveSender::begin_filming(Instant now) {
-  const auto has_pictures = [](const EncoderInput& input) { return input.open_gop().has_value(); };
-  if (is_preparing_ || !std::ranges::all_of(waiting_, &Waiting::was_offered) ||
-      std::ranges::none_of(inputs_, has_pictures)) {
-    return;
-  }
-  is_preparing_ = true;
-  filmed_since_ = pacer_.filming_from(now);
-  const auto opened = std::make_shared<std::shared_ptr<FilmedSegment>>();
-  worker_.submit(
-      [this, opened, number = pacer_.reserve_number(filmed_since_ + frame_)] {
-        *opened = open(number);
-      },
-      [this, opened, gathered = last_gathered_] {
-        if (last_gathered_ == gathered) filmed_ = *opened;
-        is_preparing_ = false;
-        step();
-      });
-}
-
-void LiveSender::film(Instant now) {
-  // From then on the pacer would give the segment another number, so it begins anew.
-  if (now > filmed_since_ + frame_ * 7 / 4) {
-    filmed_.reset();
-    return;
-  }
-  const Instant origin = filmed_since_ - parts_.plan.start(filmed_->number());
-  std::optional<Duration> due;
-  while ((due = filmed_->next_due()) && origin + *due <= now) {
-    HeldGops held;
-    for (const EncoderInput& input : inputs_) {
-      held.push_back(gatherer_.held(held.size()));
-      if (const std::optional<Clip>& gop = input.open_gop()) held.back().push_back(&*gop);
-    }
-    for (TimedPacket& packet : filmed_->add(held))
-      pacer_.queue().add(origin + packet.air_time, std::move(packet.bytes));
-    air_.wake();
-  }
-  if (due) next_chunk_ = loop_.after(origin + *due - now, [this] { step(); });
-}
-
-std::shared_ptr<FilmedSegment> LiveSender::open(std::uint32_t segment) {
-  auto filmed = std::make_shared<FilmedSegment>(parts_.fitter.encoder(), segment);
-  record(segment, filmed->plan());
-  return filmed;
-}
-
-LiveSender::Prepared LiveSender::finish(FilmedSegment& filmed, const RenditionClips& clips) const {
-  FinishedSegment finished = filmed.finish(clips);
-  SendReport report{.segment = filmed.number(),
-                    .plan = filmed.plan(),
-                    .cut = finished.cut,
-                    .packets = finished.packets_ahead + finished.sent.packets.size()};
-  for (const std::optional<Clip>& clip : clips) {
-    const std::size_t index = report.renditions.size();
-    const bool is_sent = finished.sent.is_sent[index];
-    report.renditions.push_back({finished.bytes[index],
-                                 static_cast<std::uint32_t>(clip ? clip->picture_bytes() : 0),
-                                 is_sent, finished.too_large[index]});
-  }
-  report.keeps_promises = finished.cut == CutEnd() && finished.too_large.none();
-  for (TimedPacket& packet : finished.sent.packets)
-    packet.air_time -= parts_.plan.start(filmed.number() + 1);
-  return {std::move(report), std::move(finished.sent.packets)};
-}
-
-// No packet leaves before its number is safe from being used again.
-void LiveSender::record(std::uint32_t segment, std::uint64_t plan) {
-  parts_.state.last = UsedSegment{segment, plan, unix_ms()};
-  parts_.state_file.save(parts_.state);
 }
 
 LiveSender::Prepared LiveSender::prepare(std::uint32_t segment, const RenditionClips& clips) {
@@ -236,7 +158,10 @@ LiveSender::Prepared LiveSender::prepare(std::uint32_t segment, const RenditionC
   report.keeps_promises = fitted.keeps_promises;
   report.packets = fitted.sent.packets.size();
   for (TimedPacket& packet : fitted.sent.packets) packet.air_time -= parts_.plan.start(segment);
-  record(segment, report.plan);
+
+  // No packet leaves here before its number is safe from being used again.
+  parts_.state.last = UsedSegment{segment, report.plan, unix_ms()};
+  parts_.state_file.save(parts_.state);
   return {std::move(report), std::move(fitted.sent.packets)};
 }
 

@@ -4,18 +4,15 @@
 //     --in --> Cutter --+--> Gatherer --> Fitter --> state file --> Pacer --> PacedSocket
 //                 GOPs        segments    packets    synced         air times  signatures
 //
-// The fitter and the sync run on a worker, and all else on the loop. For a video in chunks, a
-// FilmedSegment takes the fitter's place, and has its number synced before its first chunk.
+// The fitter and the sync run on a worker, and all else on the loop.
 #pragma once
 
 #include <deque>
 #include <functional>
-#include <memory>
 #include <vector>
 
 #include "cluster/net/worker.h"
 #include "live/send/encoder_input.h"
-#include "live/send/filmed_segment.h"
 #include "live/send/fitter.h"
 #include "live/send/gatherer.h"
 #include "live/send/paced_socket.h"
@@ -37,7 +34,6 @@ struct SendReport {
   std::uint64_t plan = 0;
   std::vector<RenditionReport> renditions;
   bool keeps_promises = true;
-  CutEnd cut;
   std::size_t packets = 0;
   // From its end in the input to its start on air.
   Duration wait{};
@@ -66,8 +62,7 @@ class LiveSender {
   struct Waiting {
     RenditionClips clips;
     Instant since;
-    std::shared_ptr<FilmedSegment> filmed;  // If its first packets have gone.
-    bool was_offered = false;               // To the pacer.
+    bool was_offered = false;  // To the pacer.
   };
   struct Prepared {
     SendReport report;
@@ -80,18 +75,12 @@ class LiveSender {
   bool may_begin_first(Instant now);
   void skip_first();
   void begin_first(Instant now);
-  void begin_filming(Instant now);
-  void film(Instant now);
   // On the worker.
   Prepared prepare(std::uint32_t segment, const RenditionClips& clips);
-  std::shared_ptr<FilmedSegment> open(std::uint32_t segment);
-  Prepared finish(FilmedSegment& filmed, const RenditionClips& clips) const;
-  void record(std::uint32_t segment, std::uint64_t plan);
 
   Loop& loop_;
   Parts parts_;
   Duration frame_;
-  bool comes_in_chunks_;
   std::deque<EncoderInput> inputs_;
   // Files wait for the air, and a live encoder cannot.
   bool is_live_;
@@ -99,10 +88,6 @@ class LiveSender {
   Pacer pacer_;
   PacedSocket air_;
   std::deque<Waiting> waiting_;
-  // The segment that the gatherer will give next.
-  std::shared_ptr<FilmedSegment> filmed_;
-  Instant filmed_since_;
-  Subscription next_chunk_;
   bool is_preparing_ = false;
   bool has_begun_ = false;
   Instant last_gathered_;

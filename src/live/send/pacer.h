@@ -4,11 +4,8 @@
 // delays those after it. That delay drains as each begins a little early, or is dropped at once
 // with a segment. Within a segment the packets always keep the plan's spacing, on which its odds
 // rest.
-//
-// A segment in chunks begins, in this sense, when it is whole. Its early packets come before that.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -40,13 +37,7 @@ class Pacer {
   bool admits(Instant finished);
   // Numbers rise, and leave out the frames that passed with no segment.
   std::uint32_t next_number(Instant now) const;
-  // The same for a segment that should be whole by then. It is not given again.
-  std::uint32_t reserve_number(Instant whole);
-  bool is_past(std::uint32_t segment) const { return last_ && segment <= last_->segment; }
-  // When the next segment can be taken to begin its filming.
-  Instant filming_from(Instant now) const { return last_ ? std::max(now, last_->at) : now; }
-  // The packets' air times count from the segment's start, which it returns. It leaves time for
-  // any that are negative.
+  // The packets' air times count from the segment's start, which it returns.
   Instant schedule(std::uint32_t segment, std::vector<TimedPacket> packets, Instant now);
   bool has_begun_all(Instant now) const { return !last_ || last_->at <= now; }
 
@@ -58,7 +49,6 @@ class Pacer {
   Duration frame_;
   Duration shortest_frame_;
   std::optional<SegmentStart> last_;
-  std::int64_t first_unreserved_ = 0;
   bool has_skipped_ = false;
   PacketQueue queue_;
 };

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "core/base/error.h"
-#include "core/coding/chunked_layer.h"
 #include "core/coding/encoder.h"
 #include "core/phone/crowd_channel.h"
 #include "core/scenario/source.h"
@@ -51,7 +50,7 @@ Reception receive(const Scenario& scenario, std::uint32_t phone, const Phones& p
 void play(const Scenario& scenario, std::uint32_t phone, Replay& replay) {
   const Plan& plan = replay.plan;
   const std::vector<Bytes> layers = read_layers(scenario, plan.segment);
-  if (!is_plan_of(plan, layers)) {
+  if (contents_of(plan, layers) != plan.contents) {
     throw BadInput(fmt::format("the video of segment {} has changed since the run", plan.segment));
   }
   const EncodedSegment encoded(plan, layers);
@@ -65,11 +64,6 @@ void play(const Scenario& scenario, std::uint32_t phone, Replay& replay) {
   Phones phones(scenario);
   phones.tune(air);
   replay.account = phones.explain(receive(scenario, phone, phones, replay), phone);
-
-  if (scenario.video.comes_in_chunks()) {
-    for (LayerAccount& layer : replay.account.layers)
-      layer.bytes = joined_chunks(layer.bytes).value();
-  }
 
   // A phone opens no packet of an empty layer, but it hears them.
   const Allocation& sent = plan.allocation;

@@ -99,7 +99,8 @@ void Sweep::simulate(const Path& directory, std::uint32_t threads, const Progres
   for (std::size_t point = 0; point < grid_.points(); ++point) {
     Scenario scenario = load(point).scenario;
     scenario.best_effort = !findings_["points"][point]["feasible"].get<bool>();
-    scenario.settle(settled_[point].spread);
+    scenario.spread_ms = settled_[point].spread.ms;
+    scenario.spread_edge = settled_[point].spread.edge_percent;
     scenario.coding.modes = settled_[point].modes;
     scenario.video.cap = settled_[point].cap;
     const Planner planner(scenario, settled_[point].hint);

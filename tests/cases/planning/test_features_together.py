@@ -1,8 +1,7 @@
 """Seeded scenarios in which moves, events, streams and peaks coincide. Each figure is applied.
 
 SEEDS=100:600 tests/cases/try T700 tries other seeds, with SLOW=1 also traces and steps,
-with FADING=1 seats that fade, with CARRIERS=1 every standard carrier, and with CHUNKS=1 a video in
-chunks.
+with FADING=1 seats that fade, and with CARRIERS=1 every standard carrier.
 """
 
 import os
@@ -63,8 +62,7 @@ def some_keys(seed, more_bytes=0):
         usual, peak = draw.randrange(800, 2000), draw.choice([1, 2, 3])
         base = [usual * (peak if first <= at < first + length else 1) for at in range(SEGMENTS)]
         base[0] += more_bytes
-        chunks = {"chunk_ms": 100} if os.environ.get("CHUNKS") else {}
-        return {"sizes": sizes(base, SEGMENTS * [draw.randrange(1000, 3000)]), **chunks}
+        return {"sizes": sizes(base, SEGMENTS * [draw.randrange(1000, 3000)])}
 
     groups = [
         group(

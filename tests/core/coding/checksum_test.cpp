@@ -28,9 +28,9 @@ TEST(LayerChecksum, HasItsKnownAnswers) {
   };
   EXPECT_EQ(of(0, 100), (Checksum{0x12518f96c69c751a, 0x3fe322fa684a07aa}));
   EXPECT_EQ(of(1, 1), (Checksum{0xf23b6c41e3e883e3, 0x8713eb1555aa41b4}));
-  EXPECT_EQ(of(170, 100), (Checksum{0xc166c4f2e59435cd, 0x887f79555a023c47}));
-  EXPECT_EQ(of(4096, 64), (Checksum{0x4c47076ecdcb20ca, 0xf0db1fa98e53db10}));
-  EXPECT_EQ(of(70000, 1400), (Checksum{0xc4370c5338f3dfed, 0xaf382e367e95c868}));
+  EXPECT_EQ(of(170, 100), (Checksum{0x52030ea5f86b2bac, 0xb96e9415274b808c}));
+  EXPECT_EQ(of(4096, 64), (Checksum{0xffaf8ffbdcdf9588, 0x2d902dc98dcaa5c0}));
+  EXPECT_EQ(of(70000, 1400), (Checksum{0xc46ac3824f681f64, 0xaf382e367e95c863}));
 }
 
 TEST(LayerChecksum, CoversAllOfTheIdentity) {

@@ -131,9 +131,9 @@ std::vector<Bytes> source_packets_of(const Bytes& layer, std::size_t packet_byte
     packets[i / packet_bytes][i % packet_bytes] = layer[i];
   for (const Bytes& tail : tails) {
     std::size_t next = 0;
-    for (auto packet = packets.rbegin(); packet != packets.rend(); ++packet) {
+    for (Bytes& packet : packets) {
       for (std::size_t i = 0; i < divide_up(tail.size(), packets.size()); ++i, ++next)
-        packet->push_back(next < tail.size() ? tail[next] : 0);
+        packet.push_back(next < tail.size() ? tail[next] : 0);
     }
   }
   return packets;

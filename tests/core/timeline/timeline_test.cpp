@@ -21,26 +21,12 @@ TEST(Timeline, DealsAFrameAsItsHeaderDraws) {
   EXPECT_EQ(timeline.deadline(1), std::chrono::milliseconds(3100));
 }
 
-TEST(Timeline, ASegmentInChunksHasItsEarlySlotsFromTheFirstChunkOn) {
-  const FrameTiming frame{.slots = 10, .segment_ms = 1000, .chunk_ms = 200};
-  const Timeline timeline(frame, {.ms = 800, .early_slots = 2}, 1100);
-  EXPECT_THAT(timeline.offsets(), ElementsAre(4, 8, 10, 12, 15, 17, 19, 21, 23, 26));
-  EXPECT_EQ(timeline.early_slots(), 2);
-  EXPECT_EQ(timeline.deadline(0), std::chrono::milliseconds(3100));
-  EXPECT_EQ(timeline.margin(), std::chrono::milliseconds(300));
-  EXPECT_EQ(Timeline(frame, {.ms = 800, .early_slots = 9}, 1100).early_slots(), 3);
-}
-
 TEST(Timeline, GivesEachSlotOneOwnerWithinItsSpread) {
   Random random(Stream::kLosses, {1});
   for (int trial = 0; trial < 300; ++trial) {
     FrameTiming frame{.slots = 1 + random.below(90), .segment_ms = 100.0 + random.below(900)};
     if (trial % 2 == 1) frame.air = AirWindows{.period_ms = 80, .on_ms = 1.0 + random.below(80)};
-    Spread spread{random.below(4000), random.below(kMaxEdgePercent + 1)};
-    if (trial % 3 == 2) {
-      frame.chunk_ms = 1 + random.below(100);
-      spread.early_slots = random.below(60);
-    }
+    const Spread spread{random.below(4000), random.below(kMaxEdgePercent + 1)};
     const Timeline timeline(frame, spread, 6000);
     ASSERT_TRUE(std::ranges::is_sorted(timeline.offsets()));
     for (std::uint32_t segment = 0; segment < 3; ++segment) {

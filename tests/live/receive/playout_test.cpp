@@ -72,21 +72,6 @@ class Playing : public testing::Test {
   std::map<std::uint32_t, ReceiveReport> reports;
 };
 
-TEST_F(Playing, ASegmentWhoseEndCameLateIsDueThatMuchLater) {
-  LoadedScenario loaded =
-      three_renditions({"video.chunk_ms=100", "video.layer_kbps=[40, 50, 60]", "budget=300"});
-  loaded.scenario.early_slots = 50;
-  state = std::make_shared<BroadcastPlan::State>(loaded);
-  plan = BroadcastPlan(state);
-  encoder = PacketEncoder(plan, {1});
-  send(0, 0s, [](const TimedPacket& packet) { return packet.air_time < 1s; });
-  ASSERT_FALSE(air.empty());
-  send(0, 900ms, [](const TimedPacket& packet) { return packet.air_time >= 1s; });
-  listen();
-  EXPECT_THAT(order, ElementsAre("0:3"));
-  EXPECT_EQ(times[0], 1900ms + kLeadingIn);
-}
-
 TEST_F(Playing, GivesTheBestAtTheDeadlineOrAsSoonAsItCannotGetBetter) {
   for (const std::uint32_t segment : {0, 1, 2, 5, 6}) send(segment, segment * 1s);
   send(3, 3s, only_renditions_to(1));

@@ -31,18 +31,6 @@ TEST(Pacing, MergesSegmentsAtTheirAirTimes) {
   EXPECT_EQ(pacer.queue().next_due(), std::nullopt);
 }
 
-TEST(Pacing, LeavesTimeForEarlyPacketsAndGivesNoNumberTwice) {
-  Pacer pacer(1s, true, std::nullopt);
-  EXPECT_EQ(pacer.reserve_number(Instant(6s)), 0);
-  EXPECT_EQ(pacer.reserve_number(Instant(6s)), 1);
-  EXPECT_EQ(pacer.next_number(Instant(6s)), 2);
-  EXPECT_EQ(pacer.schedule(2, {{.air_time = -900ms, .bytes = {1}}}, Instant(6s)), Instant(6900ms));
-  EXPECT_EQ(pacer.queue().next_due(), Instant(6s));
-  EXPECT_TRUE(pacer.is_past(1));
-  EXPECT_EQ(pacer.filming_from(Instant(6s)), Instant(6900ms));
-  EXPECT_EQ(pacer.reserve_number(Instant(7900ms)), 3);
-}
-
 TEST(Pacing, SendsNoBurstAfterItStoodStill) {
   Pacer pacer(1s, true, std::nullopt);
   pacer.schedule(0, {{.air_time = 0s, .bytes = {1}}, {.air_time = 900ms, .bytes = {2}}}, {});

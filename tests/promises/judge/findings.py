@@ -14,7 +14,6 @@ class Rule(enum.StrEnum):
     ONE_PLAN = "one plan"
     COMMIT_FIRST = "commit before sending"
     EARLY = "no block before its opening"
-    FILMED = "no packet before its bytes"
     MARGIN = "margin"
     LOST_AIR = "lost air time stays lost"
     SHARE = "promised share"

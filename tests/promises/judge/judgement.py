@@ -20,7 +20,6 @@ from promises.history import (
     Withheld,
 )
 from promises.judge.allowances import Allowances
-from promises.judge.chunk_rules import check_early_packets
 from promises.judge.export import Cause, export
 from promises.judge.findings import Findings, Rule
 from promises.judge.layer_rules import LayerSample
@@ -83,7 +82,6 @@ def judge(case: Case) -> Findings:
 
     leaves = Leaves(timeline, allow, outages, stalled_outages(case.history, timeline))
     check_plans(case.history, timeline, findings)
-    check_early_packets(case.program, case.run, case.history, findings)
     check_releases(case.history, timeline, findings)
     _check_nodes(case.history, timeline, findings)
     acknowledged = check_reports(case.history, timeline, findings)

@@ -12,9 +12,8 @@ from pathlib import Path
 
 import numpy as np
 
-from promises.checksum import CHECKSUM_BYTES, layer_checksum, trailer_of
+from promises.checksum import layer_checksum, trailer_of
 from promises.history import UNHEARD, Heard, History
-from promises.judge.chunk_rules import as_coded
 from promises.judge.export import Mask, Outcomes
 from promises.judge.findings import Findings, Rule
 from promises.run_directory import Batch, RunDirectory
@@ -27,12 +26,6 @@ class Claim:
     segment: int
     phone: int
     layer: int
-
-
-def has_a_checksum(copies: list[list[int]]) -> bool:
-    """Whether each of its bytes was heard from some tower. A plan for chunks has none."""
-    checksums = (heard[:CHECKSUM_BYTES] for _, _, _, *heard in copies)
-    return all(set(place) != {UNHEARD} for place in zip(*checksums, strict=True))
 
 
 class LayerSample:
@@ -66,8 +59,6 @@ class LayerSample:
         for heard in history.of(Heard):
             for layer, *stated in heard.layers:
                 aired[heard.segment, layer].append([heard.run, *stated])
-        if self._run.settings.chunk_ms:
-            aired = {key: copies for key, copies in aired.items() if has_a_checksum(copies)}
         for claim in self._claims:
             before = self._run.settings.home_of(claim.phone).layers_before
             for layer, decoded in enumerate(self._decode(program, claim), start=1):
@@ -91,17 +82,11 @@ class LayerSample:
     def _is_as_stated(self, content: bytes, segment: int, layer: int, stated: list[int]) -> bool:
         """By the stored plan, and by each byte of the trailer that a tower was heard to send."""
         run, packet_bytes, seed, *heard = stated
-        planned = self._run.plan(segment).trailers[layer - 1]
-        if self._run.settings.chunk_ms:
-            content = as_coded(
-                content, int.from_bytes(planned[CHECKSUM_BYTES:], "little"), self._run
-            )
         checksum = layer_checksum(
             content, run=run, segment=segment, layer=layer, seed=seed, packet_bytes=packet_bytes
         )
         trailer = trailer_of(checksum, len(content))
-        in_plan = trailer_of(0, len(content)) if self._run.settings.chunk_ms else trailer
-        return planned == in_plan and all(
+        return trailer == self._run.plan(segment).trailers[layer - 1] and all(
             byte in (UNHEARD, right) for byte, right in zip(heard, trailer, strict=True)
         )
 

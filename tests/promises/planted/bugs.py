@@ -91,13 +91,6 @@ BUGS = {
             "Phone.NeedsNoRepairWithoutLoss",
         ),
         Bug(
-            "checksum-before-its-bytes",
-            "early_start",
-            Rule.FILMED,
-            "planner",
-            "EarlyStart.NoPacketHasAByteThatIsYetToBeFilmed",
-        ),
-        Bug(
             "air-before-commit",
             "towers_cut_from_store",
             Rule.COMMIT_FIRST,

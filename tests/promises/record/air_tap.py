@@ -27,7 +27,6 @@ class _TowerSegment:
     differing: int = 0
     # By the layer's number, its bytes of video and its seed.
     trailers: dict[tuple[int, int, int], dict[int, int]] = field(default_factory=dict)
-    needs: list[tuple[int, float]] = field(default_factory=list)
 
 
 @dataclass
@@ -96,8 +95,6 @@ class AirTap:
         heard.differing += segment.packets.setdefault(header.slot, content) != content
         layer = header.layer, header.packet_bytes, header.seed
         heard.trailers.setdefault(layer, {}).update(header.trailer)
-        if not heard.needs or header.needs > heard.needs[-1][1]:
-            heard.needs.append((header.slot, header.needs))
 
     def _begin(self, run: int, number: int, arrived: float) -> _Segment:
         self.first_aired.setdefault((run, number), arrived)
@@ -112,5 +109,4 @@ class AirTap:
                 [*layer, *(trailer.get(place, UNHEARD) for place in range(TRAILER_BYTES))]
                 for layer, trailer in heard.trailers.items()
             ]
-            counts = heard.slots, heard.differing
-            self._log.add(Heard(now(), tower, run, number, *counts, layers, heard.needs))
+            self._log.add(Heard(now(), tower, run, number, heard.slots, heard.differing, layers))

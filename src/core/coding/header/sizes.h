@@ -22,11 +22,6 @@ constexpr std::size_t share_bytes(std::size_t bytes, std::size_t source_packets)
   return source_packets == 0 ? 0 : divide_up(bytes, source_packets);
 }
 
-// How many source packets, from the last, have any of those bytes.
-constexpr std::size_t packets_sharing(std::size_t bytes, std::size_t source_packets) {
-  return source_packets == 0 ? 0 : divide_up(bytes, share_bytes(bytes, source_packets));
-}
-
 // Between the header and the signature.
 constexpr std::size_t payload_bytes(std::size_t video_bytes, std::size_t source_packets) {
   return video_bytes + share_bytes(kTrailerBytes, source_packets);

@@ -1,10 +1,9 @@
 // What a phone needs only once it has decoded a layer travels in the layer's coded bytes. Each
-// source packet has an equal share of it behind its video, so K stays as it is. It fills the shares
-// from the last packet back, so the first ones can go on air before the layer is whole.
+// source packet has an equal share of it behind its video, so K stays as it is.
 //
-//   packet 0   [ video                 | checksum length 0 ]
+//   packet 0   [ video                 | checksum          ]
 //   packet 1   [ video                 | checksum          ]
-//   packet 2   [ video       0 0 0 0 0 | checksum          ]
+//   packet 2   [ video       0 0 0 0 0 | checksum length 0 ]
 #pragma once
 
 #include <array>
@@ -29,7 +28,7 @@ LayerContent content_in(const Trailer& trailer);
 void for_each_spread_byte(std::size_t bytes, std::size_t source_packets, std::size_t first,
                           const auto& use) {
   const std::size_t end = first + share_bytes(bytes, source_packets);
-  for (std::size_t i = 0, packet = source_packets; i < bytes && packet-- > 0;) {
+  for (std::size_t i = 0, packet = 0; i < bytes && packet < source_packets; ++packet) {
     for (std::size_t at = first; i < bytes && at < end; ++at) use(i++, packet, at);
   }
 }

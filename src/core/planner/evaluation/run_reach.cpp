@@ -69,7 +69,7 @@ class Mix {
 // What a phone that loses nothing plays.
 double bytes_sent(const PlannedRun& run, std::size_t index, const Ladder& ladder) {
   const Split& split = run.split(index);
-  const LayerSizes& sizes = run.policy().problem().video_in(run.classes()[index].sizes);
+  const LayerSizes& sizes = run.classes()[index].sizes;
   double bytes = 0;
   for (std::size_t layer = ladder.first; layer < ladder.end && split.sent[layer]; ++layer) {
     if (split.packets[layer] > 0) bytes = (ladder.renditions ? 0 : bytes) + sizes[layer];
@@ -88,7 +88,7 @@ double sample_bytes(const PlannedRun& run, std::span<const PlacedPick> picks, co
     bytes += run.classes()[index].share * bytes_sent(run, index, ladder);
 
   const auto lost_in = [&](Mix& mix, const PlacedPick& pick, std::size_t key) {
-    const LayerSizes& sizes = run.policy().problem().video_in(run.classes()[pick.index].sizes);
+    const LayerSizes& sizes = run.classes()[pick.index].sizes;
     PerLane<float> fails{};
     PerLane<float> played{};
     for (std::size_t layer = ladder.first; layer < ladder.end && run.split(pick.index).sent[layer];

@@ -16,11 +16,7 @@ std::vector<PlacedLayer> place(const Allocation& allocation) {
     slots[layer].reserve(allocation.layers[layer].packets);
   std::uint32_t used = 0;
   for (const std::uint8_t layer : allocation.schedule) {
-    if (layer == kUnfilled) {
-      ++used;
-    } else if (layer > 0) {
-      slots[layer - 1].push_back(used++);
-    }
+    if (layer > 0) slots[layer - 1].push_back(used++);
   }
   std::vector<PlacedLayer> layers;
   layers.reserve(slots.size());

@@ -33,9 +33,6 @@ struct PlacedLayer {
   std::size_t sources = 0;
 };
 
-// In a schedule over a block's used slots: one of them that no packet can fill. It is counted.
-inline constexpr std::uint8_t kUnfilled = 255;
-
 // Slots are counted among those of the schedule that are not idle.
 std::vector<PlacedLayer> place(const Allocation& allocation);
 

@@ -115,7 +115,7 @@ std::optional<std::uint32_t> slots_without_margin(const Planner& planner) {
 
 SegmentView view_of(const Planner& planner, std::uint32_t segment) {
   const Scenario scenario = as_assumed(planner.scenario());
-  SegmentView view{segment, planner.memory_for(segment).allocation(coded_sizes(scenario, segment))};
+  SegmentView view{segment, planner.memory_for(segment).allocation(layer_sizes(scenario, segment))};
   for (const DecodeCost& cost : decode_costs(scenario, view.allocation))
     view.mean_multiply_adds.push_back(cost.multiply_adds);
   return view;

@@ -40,8 +40,7 @@ struct Contest {
   Scenario with_streams(double factor) const {
     Scenario changed = scenario;
     // No rival is held to a limit of this program.
-    changed.video = {
-        .streams = {}, .chunk_ms = scenario.video.chunk_ms, .most_layer_packets = kMaxBudget};
+    changed.video = {.streams = {}, .most_layer_packets = kMaxBudget};
     for (const VideoStream& stream : scenario.video.streams)
       changed.video.streams.push_back({.first = stream.first});
     for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
@@ -176,8 +175,6 @@ Comparison block_fec(const Contest& contest) {
   Contest framed = contest;
   framed.scenario.coding = {.scheme = Scheme::kSystematic, .bearers = Bearers::kFixed};
   framed.scenario.spread_ms = 0;
-  framed.scenario.video.chunk_ms = 0;
-  framed.scenario.early_slots.reset();
   framed.fixed = {.ms = 0};
   return stream_row(framed, true);
 }

@@ -35,7 +35,7 @@ Peaks peaks_of(const Planner& planner) {
     const Tables& tables = *decision.policy.tables;
     const double most = std::max(tables.need(tables.strata().front().sizes), 1.0);
     const double scale = decision.peak_budget ? *decision.peak_budget / most : 1;
-    peaks.needs.push_back(std::lround(scale * tables.need(coded_sizes(scenario, segment))));
+    peaks.needs.push_back(std::lround(scale * tables.need(layer_sizes(scenario, segment))));
     for (std::size_t group = 0; group < peaks.shed.size(); ++group) {
       std::vector<Range>& stretches = peaks.shed[group].stretches;
       if (split->sends(scenario.target_in_plan(scenario.groups[group]))) continue;
@@ -49,8 +49,6 @@ Peaks peaks_of(const Planner& planner) {
 }
 
 std::optional<double> video_headroom(const Planner& planner) {
-  // No layer can outgrow its room.
-  if (planner.scenario().video.comes_in_chunks()) return std::nullopt;
   constexpr int kHalvings = 6;
   const Scenario& scenario = planner.scenario();
   const Policy& policy = planner.memory().policy();

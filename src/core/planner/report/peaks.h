@@ -37,8 +37,8 @@ inline constexpr double kMostVideoHeadroom = 16;
 
 // The factor by which all sizes may grow before a group's share falls to `promise` on the true
 // channels, at this budget and these prices. It is good to about 1%, and may be below 1. At
-// kMostVideoHeadroom it means: at least that. Nothing if no group is promised anything, if no
-// smaller video would do, or for a video in chunks.
+// kMostVideoHeadroom it means: at least that. Nothing if no group is promised anything, or if no
+// smaller video would do.
 std::optional<double> video_headroom(const Planner& planner);
 
 }  // namespace layercast::inline planner

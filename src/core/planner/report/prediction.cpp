@@ -64,7 +64,7 @@ class MetRun {
     const std::uint32_t top = scenario_.ladder_of(group_).layers();
     const Reach all = steady_reach(1, top);
     const Reach judged = group_.coverage < 1 ? steady_reach(group_.coverage, top) : all;
-    const LayerSizes& sizes = whole_.policy().problem().video_in(whole_.classes().front().sizes);
+    const LayerSizes& sizes = whole_.classes().front().sizes;
     return {.mean_success = judged.chance[group_.target_layer],
             .mean_certainty = judged.certainty[group_.target_layer],
             .judged_kbps = judged.mean_kbps(scenario_, group_, sizes),

@@ -62,7 +62,6 @@ Scenario unconstrained(Scenario scenario) {
   scenario.video.cap.reset();
   scenario.spread_ms.reset();
   scenario.spread_edge = 0;
-  scenario.early_slots.reset();
   return scenario;
 }
 

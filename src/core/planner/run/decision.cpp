@@ -46,11 +46,6 @@ SlotOrder read_order(const Setting& document, const Problem& problem) {
                           document["spread_edge"].whole(0, kMaxEdgePercent)},
                   .profile{.run = document["run"].whole(1, kMaxBudget)},
                   .budget = document["table_budget"].whole(1, kMaxBudget)};
-  if (scenario.video.comes_in_chunks()) {
-    order.spread.early_slots = document["early_slots"].whole(0, kMaxBudget);
-    if (scenario.early_slots.value_or(order.spread.early_slots) != order.spread.early_slots)
-      document["early_slots"].refuse("is not the scenario's");
-  }
   if (scenario.spread_ms.value_or(order.spread.ms) != order.spread.ms)
     document["spread_ms"].refuse("is not the scenario's");
   for (const Setting& row : exactly(problem.layers(), document["profile"]))
@@ -146,8 +141,6 @@ std::string serialize(const Decision& decision) {
                 {"guard", policy.guard},
                 {"each_segment", policy.each_segment},
                 {"successes", decision.successes_when_sent}};
-  if (policy.problem().scenario().video.comes_in_chunks())
-    document["early_slots"] = order.spread.early_slots;
   if (policy.makes_room) document["makes_room"] = true;
   const Restriction& restriction = policy.problem().restriction();
   if (restriction.worst_phone) document["worst_phone"] = true;

@@ -30,7 +30,7 @@ Scenario as_for_neediest(Scenario scenario, const Parts& parts) {
               [&](std::size_t index) { needs[index] = parts[index]->budgets().own().need(); });
   const Policy neediest =
       parts[std::ranges::max_element(needs) - needs.begin()]->budgets().own().policy;
-  scenario.settle(neediest.tables->order().spread);
+  scenario.spread_edge = neediest.tables->order().spread.edge_percent;
   scenario.coding.modes = neediest.problem().scenario().coding.modes;
 
   return scenario;

@@ -254,9 +254,9 @@ const Prediction& Planner::Memory::prediction() {
 const Scenario& Planner::Memory::settled() {
   return settled_.get([&] {
     Scenario scenario = given_;
-    const bool is_given =
-        fixed_.edge_percent && (given_.early_slots || !given_.video.comes_in_chunks());
-    scenario.settle(is_given ? given_.spread() : policy().tables->order().spread);
+    const Spread spread = fixed_.edge_percent ? given_.spread() : policy().tables->order().spread;
+    scenario.spread_ms = spread.ms;
+    scenario.spread_edge = spread.edge_percent;
     if (lacks_bearers(given_)) scenario.coding.modes = policy().problem().scenario().coding.modes;
     return scenario;
   });

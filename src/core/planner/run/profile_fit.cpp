@@ -117,16 +117,14 @@ class OrderFit {
     const std::size_t index = run_.typical(0, quantile);
     const Packets& packets = run_.split(index).packets;
     Values values = values_in(index);
-    // A chain looks the same backwards, so a cell and its mirror image pool their paths. A block
-    // that starts early is not its own mirror image.
+    // A chain looks the same backwards, so a cell and its mirror image pool their paths.
     for (PerCell& row : values) {
-      if (block_.early > 0) break;
       for (std::size_t cell = 0, mirror = kCells - 1; cell < mirror; ++cell, --mirror) {
         if (row[cell] > 0 && row[mirror] > 0)
           row[cell] = row[mirror] = (row[cell] + row[mirror]) / 2;
       }
     }
-    std::vector<PerCell> rows = order_.profile.scaled_to(block_, packets, supplies_in(index));
+    std::vector<PerCell> rows = order_.profile.scaled_to(block_, packets);
     PerCell slot_values{};
     for (std::size_t layer = 0; layer < packets.size(); ++layer) {
       const double mean =
@@ -142,7 +140,7 @@ class OrderFit {
     if (edge_step > 0) move_edge(slot_values, edge_step);
 
     // Tables take each layer's density by itself, so it must be the one that the layer really gets.
-    rows = order_.profile.scaled_to(block_, packets, supplies_in(index));
+    rows = order_.profile.scaled_to(block_, packets);
     for (std::size_t layer = 0; layer < packets.size(); ++layer) {
       for (std::size_t cell = 0; cell < kCells && packets[layer] > 0; ++cell) {
         if (block_.slots_in(cell) == 0) continue;
@@ -154,10 +152,6 @@ class OrderFit {
   }
 
  private:
-  Supplies supplies_in(std::size_t index) const {
-    return run_.policy().problem().supplies(run_.classes()[index].sizes, run_.split(index).modes);
-  }
-
   void draw_for_order() {
     constexpr std::size_t kBatches = 6;
     const Tables& tables = *run_.policy().tables;
@@ -179,7 +173,7 @@ class OrderFit {
     const Policy& policy = run_.policy();
     const Split& split = run_.split(index);
     Allocation allocation = run_.allocation(index);
-    allocation.schedule = order_.profile.deal(block_, split.packets, 0, supplies_in(index));
+    allocation.schedule = order_.profile.deal(block_, split.packets);
     const std::vector<PlacedLayer> layers = place(allocation);
     std::vector<double> costs;
     for (const Terms& terms : policy.terms) {

@@ -8,7 +8,6 @@
 #include "core/base/parallel.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/run/bisection.h"
-#include "core/planner/run/early_slots.h"
 #include "core/planner/run/fixed_bearers.h"
 #include "core/planner/run/prices.h"
 #include "core/planner/run/profile_fit.h"
@@ -164,13 +163,6 @@ SmallestBudget search_from(const Problem& problem, const SlotOrder& order,
   }
 
   std::optional<Policy> policy = estimated_budget(leader, true);
-  // The early slots and the budget depend on each other, and a few rounds settle both.
-  constexpr int kMostRounds = 3;
-  for (int round = 0; policy && round < kMostRounds; ++round) {
-    const std::optional<Policy> fitting = with_fitting_early_slots(*policy);
-    if (!fitting) break;
-    policy = estimated_budget(*fitting, true);
-  }
   if (policy && scenario.protect == Protect::kGroup && scenario.plan_for > scenario.promise &&
       !first.terms.empty())
     policy = estimated_budget(policy->with_allowed(allowed_by_risk(*policy)), true);
@@ -208,12 +200,11 @@ double fewest_conceivable(const Problem& problem, std::uint8_t mode) {
 
 // The longest spread needs least, but where its slots fall in step with the losses.
 std::vector<SlotOrder> orders_to_try(const Problem& problem, const FixedSpread& fixed) {
-  const SlotOrder widest{
-      {widest_spread_ms(problem, fixed), fixed.edge_percent.value_or(0), most_early_slots(problem)},
-      Profile::even(problem.layers())};
+  const SlotOrder widest{{widest_spread_ms(problem, fixed), fixed.edge_percent.value_or(0)},
+                         Profile::even(problem.layers())};
   std::vector<SlotOrder> orders{widest};
   if (!fixed.ms && widest.spread.ms > 0 && problem.is_rough())
-    orders.push_back({{.early_slots = problem.scenario().early_slots.value_or(0)}, widest.profile});
+    orders.push_back({{}, widest.profile});
   for (std::size_t index = orders.size(); index-- > 0 && problem.alternates();) {
     orders.push_back(orders[index]);
     orders.back().profile.run = 2;

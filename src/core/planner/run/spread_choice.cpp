@@ -4,7 +4,6 @@
 
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/code_choice.h"
-#include "core/planner/run/early_slots.h"
 #include "core/planner/run/prices.h"
 
 namespace layercast::inline planner {
@@ -36,13 +35,13 @@ bool leaves_room(Policy policy) {
 Policy with_least_spread(const Policy& policy, const FixedSpread& fixed) {
   constexpr double kAsWell = 1.002;
   const std::uint32_t widest = widest_spread_ms(policy.problem(), fixed);
-  Policy chosen = with_fitting_early_slots(policy).value_or(policy);
-  if (fixed.ms || widest == 0 || !policy.each_segment) return chosen;
+  if (fixed.ms || widest == 0 || !policy.each_segment) return policy;
+  Policy chosen = policy;
   Forecast best = settle_prices(chosen);
   // If it does as well as the best, it is chosen.
-  const auto serves_with = [&](std::uint32_t ms, std::uint32_t early_slots) {
+  const auto serves = [&](std::uint32_t ms) {
     SlotOrder order = policy.tables->order();
-    order.spread = {ms, ms > 0 ? order.spread.edge_percent : 0, early_slots};
+    order.spread = {ms, ms > 0 ? order.spread.edge_percent : 0};
     Policy tried = chosen.with_order(order);
     if (!tried.has_own_packets && !leaves_room(tried)) return false;
     const Forecast forecast = settle_prices(tried);
@@ -55,13 +54,6 @@ Policy with_least_spread(const Policy& policy, const FixedSpread& fixed) {
     return true;
   };
 
-  const auto serves = [&](std::uint32_t ms) {
-    return serves_with(ms, chosen.tables->order().spread.early_slots);
-  };
-
-  // An early start is given up first, since its layers cannot have the faster code.
-  if (policy.tables->order().spread.early_slots > 0 && !policy.problem().scenario().early_slots)
-    serves_with(policy.tables->order().spread.ms, 0);
   // On a rough channel, the smallest budget may be that of no spread.
   if (widest > policy.tables->order().spread.ms) serves(widest);
   const std::vector<std::uint32_t> spreads =

@@ -117,7 +117,8 @@ Policy Policy::shedding() const {
 
 Timeline Policy::timeline() const {
   const Scenario& scenario = problem().scenario();
-  return {scenario.timing_of(budget), tables->order().spread, scenario.deadline_ms};
+  const FrameTiming frame{budget, 1.0 * scenario.segment_ms, scenario.air};
+  return {frame, tables->order().spread, scenario.deadline_ms};
 }
 
 }  // namespace layercast::inline planner

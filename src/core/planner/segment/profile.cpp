@@ -5,9 +5,6 @@
 #include <limits>
 #include <numbers>
 #include <numeric>
-#include <optional>
-
-#include "core/planner/probability/placed_layer.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -27,20 +24,6 @@ PerCell packets_by_cell(const PerCell& density, const Block& block, std::uint32_
     row[cell] = density[cell] * block.slots_in(cell);
   scale_to(row, packets);
   return row;
-}
-
-// Moves what exceeds the layer's supply from the early cells to the others.
-void keep_within(std::uint32_t most_early, const Block& block, PerCell& row) {
-  std::size_t cell = 0;
-  double excess = 0;
-  for (; block.starts[cell] < block.early; ++cell) {
-    const double most = 1.0 * most_early * block.slots_in(cell) / block.early;
-    excess += std::max(row[cell] - most, 0.0);
-    row[cell] = std::min(row[cell], most);
-  }
-  const std::span<double> later = std::span(row).subspan(cell);
-  const double factor = 1 + excess / sum_of(later);
-  for (double& packets : later) packets *= factor;
 }
 
 // Appends the slot at which each packet falls due: where the layer's share has added up to it.
@@ -78,9 +61,6 @@ Block::Block(const Timeline& timeline, std::uint32_t used)
     starts[cell] = std::ranges::lower_bound(slots.ms, ms) - slots.ms.begin();
   }
   starts.back() = used;
-  early = std::ranges::lower_bound(slots.block_slots, timeline.early_slots()) -
-          slots.block_slots.begin();
-  *std::ranges::lower_bound(starts, early) = early;
 }
 
 Profile Profile::even(std::size_t layers) {
@@ -89,8 +69,8 @@ Profile Profile::even(std::size_t layers) {
   return {std::vector(layers, flat)};
 }
 
-std::vector<PerCell> Profile::scaled_to(const Block& block, std::span<const std::uint32_t> packets,
-                                        const Supplies& supplies) const {
+std::vector<PerCell> Profile::scaled_to(const Block& block,
+                                        std::span<const std::uint32_t> packets) const {
   constexpr int kRounds = 10;
   std::vector<PerCell> rows;
   for (const std::uint32_t count : packets)
@@ -105,15 +85,14 @@ std::vector<PerCell> Profile::scaled_to(const Block& block, std::span<const std:
       if (packets[layer] == 0) continue;
       std::ranges::transform(rows[layer], factors, rows[layer].begin(), std::multiplies());
       scale_to(rows[layer], packets[layer]);
-      if (!supplies.empty()) keep_within(supplies[layer].most_evenly(), block, rows[layer]);
     }
   }
   return rows;
 }
 
 std::vector<std::uint8_t> Profile::deal(const Block& block, std::span<const std::uint32_t> packets,
-                                        std::uint32_t dither, const Supplies& supplies) const {
-  const std::vector<PerCell> rows = scaled_to(block, packets, supplies);
+                                        std::uint32_t dither) const {
+  const std::vector<PerCell> rows = scaled_to(block, packets);
   std::vector<float> due;
   due.reserve(block.size() + packets.size());
   std::vector<std::size_t> next;
@@ -124,20 +103,7 @@ std::vector<std::uint8_t> Profile::deal(const Block& block, std::span<const std:
     due.push_back(std::numeric_limits<float>::infinity());
   }
   std::vector<std::uint8_t> schedule(block.size());
-  Packets sent(packets.size());
-  for (std::uint32_t slot = 0; slot < block.early; ++slot) {
-    std::optional<std::size_t> soonest;
-    for (std::size_t layer = 0; layer < packets.size(); ++layer) {
-      const std::uint32_t ready = supplies.at(layer).ready_at(block.slots.ms[slot]);
-      if (sent[layer] >= std::min(ready, packets[layer])) continue;
-      if (!soonest || due[next[layer]] < due[next[*soonest]]) soonest = layer;
-    }
-    schedule[slot] = soonest ? *soonest + 1 : kUnfilled;
-    if (!soonest) continue;
-    ++next[*soonest];
-    ++sent[*soonest];
-  }
-  for (std::uint8_t& owner : std::span(schedule).subspan(block.early)) {
+  for (std::uint8_t& owner : schedule) {
     const auto soonest =
         std::ranges::min_element(next, {}, [&](std::size_t at) { return due[at]; });
     ++*soonest;
@@ -147,12 +113,9 @@ std::vector<std::uint8_t> Profile::deal(const Block& block, std::span<const std:
 }
 
 std::vector<std::uint32_t> Profile::slots_of(const Block& block, std::size_t layer,
-                                             std::uint32_t packets,
-                                             const Supplies& supplies) const {
-  PerCell row = packets_by_cell(densities[layer], block, packets);
-  if (!supplies.empty()) keep_within(supplies[layer].most_evenly(), block, row);
+                                             std::uint32_t packets) const {
   std::vector<float> due;
-  add_due_slots(*this, block, 0.5, row, packets, due);
+  add_due_slots(*this, block, 0.5, packets_by_cell(densities[layer], block, packets), packets, due);
   std::vector<std::uint32_t> slots;
   for (const float slot : due) {
     const std::uint32_t first_free = slots.empty() ? 0 : slots.back() + 1;

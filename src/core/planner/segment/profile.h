@@ -4,8 +4,7 @@
 //   base     ###########-------------------------#########     A fade that takes the whole middle
 //   top      ...........#########################.........     most often spares one end.
 //
-// A segment rescales the profile to its own packets, so one serves a whole run. While the segment
-// is being filmed, a layer takes no slot before it has a source packet for it.
+// A segment rescales the profile to its own packets, so one serves a whole run.
 #pragma once
 
 #include <array>
@@ -14,7 +13,6 @@
 #include <vector>
 
 #include "core/planner/channels/phone_channel.h"
-#include "core/scenario/chunks.h"
 
 namespace layercast::inline planner {
 
@@ -22,8 +20,6 @@ inline constexpr std::size_t kCells = 32;
 
 using PerCell = std::array<double, kCells>;
 using Packets = std::vector<std::uint32_t>;
-// As Problem::supplies() gives them.
-using Supplies = std::vector<LayerSupply>;
 
 // The slots of a block that carry packets, in cells of time that are finest at its two ends.
 struct Block {
@@ -34,8 +30,6 @@ struct Block {
   std::uint32_t slots_in(std::size_t cell) const { return starts[cell + 1] - starts[cell]; }
 
   UsedSlots slots;
-  // So many of them are on air while the segment is being filmed. A cell ends with them.
-  std::uint32_t early = 0;
   std::array<std::uint32_t, kCells + 1> starts{};
 };
 
@@ -44,18 +38,16 @@ struct Profile {
 
   // For each layer, its packets in each cell's slots. Each row adds up to the layer's `packets`,
   // and each cell nearly to its slots (Sinkhorn's scaling).
-  std::vector<PerCell> scaled_to(const Block& block, std::span<const std::uint32_t> packets,
-                                 const Supplies& supplies = {}) const;
+  std::vector<PerCell> scaled_to(const Block& block, std::span<const std::uint32_t> packets) const;
 
   // The layer of each slot, from 1. The packets must add up to the block's slots. A dither shifts
   // the layers against each other by part of a step, in case they fall in step with the losses.
-  // An early slot that no layer can fill is kUnfilled, and some layer then has a packet fewer.
   std::vector<std::uint8_t> deal(const Block& block, std::span<const std::uint32_t> packets,
-                                 std::uint32_t dither = 0, const Supplies& supplies = {}) const;
+                                 std::uint32_t dither = 0) const;
 
   // About the slots that so many packets of one layer get, whatever the others are.
-  std::vector<std::uint32_t> slots_of(const Block& block, std::size_t layer, std::uint32_t packets,
-                                      const Supplies& supplies = {}) const;
+  std::vector<std::uint32_t> slots_of(const Block& block, std::size_t layer,
+                                      std::uint32_t packets) const;
 
   // For each layer and cell, how densely it lies there. None is 0.
   std::vector<PerCell> densities;

@@ -10,7 +10,6 @@
 
 #include "core/base/bytes.h"
 #include "core/base/parallel.h"
-#include "core/planner/probability/placed_layer.h"
 #include "core/planner/segment/cost.h"
 #include "core/planner/segment/grades.h"
 
@@ -436,23 +435,18 @@ Allocation allocate(const Policy& policy, const Block& block, const LayerSizes& 
   const LayerSizes& cover = policy.cover_of(sizes);
   const Grades& grades = policy.codes.of(cover);
   Allocation allocation{
-      .schedule = policy.tables->order().profile.deal(block, split.packets, policy.dither,
-                                                      problem.supplies(sizes, split.modes))};
-  const std::span early = std::span(allocation.schedule).first(block.early);
+      .schedule = policy.tables->order().profile.deal(block, split.packets, policy.dither)};
   for (std::size_t layer = 0; layer < sizes.size(); ++layer) {
     const std::uint8_t mode = split.modes[layer];
-    const std::uint32_t packets =
-        early.empty() ? split.packets[layer] : std::ranges::count(allocation.schedule, layer + 1);
+    const std::uint32_t packets = split.packets[layer];
     const auto sources_of = [&](const LayerSizes& some) {
       return static_cast<std::uint32_t>(
           divide_up(some[layer], problem.scenario().packet_bytes_in(mode)));
     };
-    // The law does not hold where the first packets keep their order.
-    const bool is_shuffled = grades[layer] > 0 && std::ranges::count(early, layer + 1) == 0;
     // A smaller segment's law is no higher than that of its cover, which has the certificate.
     const std::uint32_t most = sources_of(cover);
-    const LayerCode code =
-        is_shuffled ? code_in_grade({most, packets}, grades[layer]) : problem.plain_code(layer);
+    const LayerCode code = grades[layer] > 0 ? code_in_grade({most, packets}, grades[layer])
+                                             : problem.plain_code(layer);
     allocation.layers.push_back(
         LayerAllocation{most, packets, code, mode}.with_sources(sources_of(sizes)));
   }
@@ -462,9 +456,8 @@ Allocation allocate(const Policy& policy, const Block& block, const LayerSizes& 
 Allocation over_whole_budget(Allocation allocation, const Block& block, std::uint32_t budget) {
   const std::vector<std::uint8_t> used =
       std::exchange(allocation.schedule, std::vector<std::uint8_t>(budget));
-  for (std::size_t slot = 0; slot < used.size(); ++slot) {
-    if (used[slot] != kUnfilled) allocation.schedule[block.slots.block_slots[slot]] = used[slot];
-  }
+  for (std::size_t slot = 0; slot < used.size(); ++slot)
+    allocation.schedule[block.slots.block_slots[slot]] = used[slot];
   return allocation;
 }
 

@@ -107,7 +107,8 @@ std::vector<float> log_hazards_of(const RandomCode& code, std::vector<double> fe
 }  // namespace
 
 Block SlotOrder::block(const Scenario& scenario, std::uint32_t slots) const {
-  return {{scenario.timing_of(slots), spread, scenario.deadline_ms}, slots};
+  const FrameTiming frame{slots, 1.0 * scenario.segment_ms, scenario.air};
+  return {{frame, spread, scenario.deadline_ms}, slots};
 }
 
 OddsTable::OddsTable(const Problem& problem, const SlotOrder& order, std::vector<Lane> lanes)
@@ -160,10 +161,7 @@ OddsTable::Column OddsTable::work_out(std::size_t layer, std::uint8_t mode,
   std::optional<Block> larger;
   if (packets > block_.size()) larger = order_.block(problem_.scenario(), packets);
   const Block& block = larger ? *larger : block_;
-  const Supplies supplies =
-      problem_.supplies(problem_.mean_sizes(), std::vector(problem_.layers(), mode));
-  const UsedSlots slots =
-      block.slots.only(order_.profile.slots_of(block, layer, packets, supplies));
+  const UsedSlots slots = block.slots.only(order_.profile.slots_of(block, layer, packets));
 
   std::vector<std::vector<float>> by_lane(lanes_.size());
   constexpr std::uint32_t kWorthAThread = 32;

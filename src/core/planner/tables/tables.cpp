@@ -202,10 +202,8 @@ void Tables::join_layers(JointTable& table, bool with_unpromised) const {
   typical.slots.resize(problem_.layers());
   std::uint32_t slot = 0;
   for (const std::uint8_t layer :
-       order_.profile.deal(typical.block, apportion(shares, order_.budget), 0,
-                           problem_.supplies(sizes, typical.modes))) {
-    if (layer != kUnfilled) typical.slots[layer - 1].push_back(slot);
-    ++slot;
+       order_.profile.deal(typical.block, apportion(shares, order_.budget))) {
+    typical.slots[layer - 1].push_back(slot++);
   }
 
   // The crowd's bitrate needs each layer with those below it. A promise needs only the whole, which

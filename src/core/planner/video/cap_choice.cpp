@@ -132,8 +132,6 @@ std::optional<Cap> cap_of(const Planner& planner) {
   if (!planner.event_plans().empty()) return std::nullopt;
   Scenario scenario = planner.scenario();
   if (trimmed_by_cap(scenario).value_or(Trimmed()).segments > 0) return scenario.video.cap;
-  // In chunks, a segment has no more room than its plan's, however the budget could be shared.
-  if (scenario.video.comes_in_chunks()) return scenario.video.cap;
   const Policy policy = planner.memory().policy_for_any_size();
   if (policy.terms.empty() || policy.has_own_packets || !planner.memory().search().min_slots())
     return std::nullopt;

@@ -95,7 +95,6 @@ Cap weighed_cap(const Policy& policy, std::uint32_t slots) {
   const Tables& tables = *even.tables;
 
   Cap cap{.slots_per_packet = std::vector<double>(problem.layers())};
-  if (problem.scenario().video.comes_in_chunks()) cap.peak = peak_sizes(problem.scenario());
   const LayerSizes large(problem.layers(), slots * problem.scenario().packet_bytes);
   for (std::size_t layer = 0; layer < problem.layers(); ++layer)
     cap.packet_bytes.push_back(

@@ -32,8 +32,7 @@ Scenario at_mean_sizes(Scenario scenario) {
   Video& video = scenario.video;
   video.capped = false;
   video.cap.reset();
-  const Problem problem(scenario);
-  const LayerSizes& mean = problem.video_in(problem.mean_sizes());
+  const LayerSizes mean = Problem(scenario).mean_sizes();
   video.sizes.assign(1, mean);
   for (VideoStream& stream : video.streams) {
     stream.variation = 0;

@@ -6,22 +6,15 @@
 namespace layercast::inline scenario {
 namespace {
 
-Cap read_stored_cap(const Setting& table, const Video& video) {
-  const std::size_t layers = video.layers();
+Cap read_stored_cap(const Setting& table, std::size_t layers) {
   constexpr Bounds kWeights{0, 1e9};
   Cap cap{.slots = table["slots"].whole(1, ~0U)};
   for (const Setting& weight : table["slots_per_packet"].list(kMaxLayers))
     cap.slots_per_packet.push_back(weight.number(kWeights));
   for (const Setting& bytes : table["packet_bytes"].list(kMaxLayers))
     cap.packet_bytes.push_back(bytes.whole(1, ~0U));
-  if (video.comes_in_chunks()) {
-    for (const Setting& bytes : table["peak_bytes"].list(kMaxLayers))
-      cap.peak.push_back(bytes.whole(0, kMaxLayerPackets * kMaxPacketBytes));
-  }
-  if (cap.slots_per_packet.size() != layers || cap.packet_bytes.size() != layers ||
-      (video.comes_in_chunks() && cap.peak.size() != layers)) {
+  if (cap.slots_per_packet.size() != layers || cap.packet_bytes.size() != layers)
     table.refuse("has another number of layers");
-  }
   return cap;
 }
 
@@ -40,15 +33,13 @@ void read_capping(const Setting& table, Video& video) {
 std::optional<Cap> read_cap(const Setting& table, bool is_stored, const Video& video) {
   if (!table) return std::nullopt;
   if (!is_stored || !video.capped) table.refuse("is the planner's to choose; set capped = true");
-  return read_stored_cap(table, video);
+  return read_stored_cap(table, video.layers());
 }
 
 nlohmann::json cap_document(const Cap& cap) {
-  nlohmann::json document{{"slots", cap.slots},
-                          {"slots_per_packet", cap.slots_per_packet},
-                          {"packet_bytes", cap.packet_bytes}};
-  if (!cap.peak.empty()) document["peak_bytes"] = cap.peak;
-  return document;
+  return {{"slots", cap.slots},
+          {"slots_per_packet", cap.slots_per_packet},
+          {"packet_bytes", cap.packet_bytes}};
 }
 
 }  // namespace layercast::inline scenario

@@ -47,8 +47,6 @@ void read_modes(const Setting& document, Scenario& scenario) {
 
 void read_spread(const Setting& document, Scenario& scenario) {
   read_if_given(document["spread_edge"], 0, kMaxEdgePercent, scenario.spread_edge);
-  if (const Setting early = document["early_slots"])
-    scenario.early_slots = early.whole(0, kMaxBudget);
   const Setting spread = document["spread_ms"];
   if (!spread) return;
   scenario.spread_ms = spread.whole(0, kMaxDeadlineMs);
@@ -170,7 +168,7 @@ Scenario read_scenario(const Setting& document, Attachments& attachments) {
       "budget", "promise", "plan_for", "protect",    "plan_ahead",  "air",       "shared_fades",
       "mode",   "video",   "coding",   "group",      "event",       "fault",     "shed_peaks"};
   keys.insert(keys.end(), {"carrier", "overhead_bytes", "player", "stream", "move"});
-  if (attachments.are_stored()) keys.insert(keys.end(), {"spread_edge", "early_slots"});
+  if (attachments.are_stored()) keys.emplace_back("spread_edge");
   document.allow_only(keys);
   Scenario scenario;
   if (document["name"]) scenario.name = read_name(document["name"]);

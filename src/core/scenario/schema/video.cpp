@@ -5,7 +5,6 @@
 
 #include "core/base/bytes.h"
 #include "core/coding/plan.h"
-#include "core/scenario/chunks.h"
 #include "core/scenario/layer_limit.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/schema/schema.h"
@@ -78,22 +77,12 @@ Field read_field(const Setting& field) {
   return static_cast<Field>(size);
 }
 
-std::uint32_t read_chunk_ms(const Setting& setting, std::uint32_t segment_ms) {
-  const std::uint32_t ms = setting ? setting.whole(0, kMaxSegmentMs) : 0;
-  const std::uint32_t shortest = divide_up(segment_ms, kMaxChunks);
-  if (ms > segment_ms || (ms > 0 && ms < shortest)) {
-    setting.refuse("must be from " + std::to_string(shortest) + " to the segment_ms of " +
-                   std::to_string(segment_ms) + ", or 0 for whole segments");
-  }
-  return ms;
-}
-
 // A video of that one stream.
 Video read_stream(const Setting& table, bool is_named, std::optional<std::uint32_t> segments,
                   const Scenario& scenario, Attachments& attachments) {
   std::vector<std::string_view> keys{
       "layer_kbps",        "layer_packets", "sizes",  "columns",    "files", "variation",
-      "layering_overhead", "renditions",    "capped", "keep_bytes", "cap",   "chunk_ms"};
+      "layering_overhead", "renditions",    "capped", "keep_bytes", "cap"};
   if (is_named) keys.emplace_back("name");
   table.allow_only(keys);
   const std::optional<std::string_view> key = table.at_most_one_of(kVideoSources);
@@ -119,7 +108,6 @@ Video read_stream(const Setting& table, bool is_named, std::optional<std::uint32
     video.layering_overhead = overhead.number(Bounds::below(0, 1));
   }
   read_capping(table, video);
-  video.chunk_ms = read_chunk_ms(table["chunk_ms"], scenario.segment_ms);
   stream.renditions = renditions;
   for (const LayerSizes& row : video.sizes) {
     if (renditions && std::ranges::min(row) * (1 - stream.variation) < 1) {
@@ -135,7 +123,6 @@ void check_agreement(const Setting& table, const Video& own, const Video& before
     if (own.*value != before.*value) table[key].refuse("must be the same in every stream");
   };
   must_agree("capped", &Video::capped);
-  must_agree("chunk_ms", &Video::chunk_ms);
   must_agree("keep_bytes", &Video::keep_bytes);
   must_agree("layering_overhead", &Video::layering_overhead);
   const VideoStream& stream = own.streams.front();

@@ -91,12 +91,11 @@ bool fit_traces(const Scenario& scenario, LossModel& model) {
   if (replays.empty()) return true;
   const TraceReplay worst = std::ranges::max(
       replays, {}, [](const TraceReplay& replay) { return replay.spots.back()->mean_loss(); });
-  const TraceFit fit =
-      fit_trace(worst, {.segment_ms = 1.0 * scenario.segment_ms,
-                        .plan_for = scenario.plan_for,
-                        .spread_ms = 1.0 * scenario.filming_ms() +
-                                     longest_spread_ms(scenario.deadline_ms, scenario.segment_ms),
-                        .promise = scenario.promise});
+  const TraceFit fit = fit_trace(
+      worst, {.segment_ms = 1.0 * scenario.segment_ms,
+              .plan_for = scenario.plan_for,
+              .spread_ms = 1.0 * longest_spread_ms(scenario.deadline_ms, scenario.segment_ms),
+              .promise = scenario.promise});
   model = without_traces(model);
   model.process = TimedBursts{{fit.loss, fit.loss}, fit.burst_ms};
   return std::ranges::none_of(
