@@ -10,8 +10,19 @@ from promises.faults import role_of
 from promises.schema import REPOSITORY
 
 ROLES = ("store", "tower", "host", "collector")
-# Nodes take links only from their own version.
-VERSION = re.findall(r"layercast VERSION (\S+)", (REPOSITORY / "CMakeLists.txt").read_text())[0]
+
+
+def _stated(file: str, name: str) -> str:
+    return str(re.findall(rf"{name} ([\d.]+)", (REPOSITORY / file).read_text())[0])
+
+
+# Nodes take links only from their own release, which src/cluster/net/release.h names so.
+VERSION = "{}+{}.{}.{}".format(
+    _stated("CMakeLists.txt", "layercast VERSION"),
+    _stated("src/core/scenario/settings_format.h", "kSettingsFormat ="),
+    _stated("src/core/coding/versions.h", "kCodingVersion ="),
+    _stated("src/results/format/versions.h", "kReportFormat ="),
+)
 
 
 @dataclass(frozen=True)

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "cluster/layout/openssl_objects.h"
+#include "cluster/net/release.h"
 #include "core/base/error.h"
 
 namespace layercast::inline net {
@@ -14,8 +15,8 @@ namespace {
 
 // A list of one name, which follows its length.
 const std::string& own_protocols() {
-  constexpr std::string_view kName = "layercast/" LAYERCAST_VERSION;
-  static const std::string list = static_cast<char>(kName.size()) + std::string(kName);
+  static const std::string name = "layercast/" + release_name();
+  static const std::string list = static_cast<char>(name.size()) + name;
   return list;
 }
 
@@ -68,8 +69,8 @@ std::string version_conflict(const SSL* session) {
   unsigned size = 0;
   SSL_get0_alpn_selected(session, &chosen, &size);
   if (size > 0) return {};
-  return peer_name(session) + " runs another version of Layercast than this one, " LAYERCAST_VERSION
-                              ". Install the same version on every machine";
+  return peer_name(session) + " runs another version of Layercast than this one, " +
+         release_name() + ". Install the same version on every machine";
 }
 
 std::string peer_name(const SSL* session) {

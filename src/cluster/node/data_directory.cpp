@@ -20,7 +20,7 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr unsigned kFormat = 7;
+constexpr unsigned kFormat = 8;
 static_assert(kFormat >= kReportFormat,
               "the label must keep out releases that cannot read reports");
 constexpr unsigned kFirstFormatWithChecksum = 4;

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/net/release.h"
 #include "core/coding/checksum.h"
 
 namespace layercast::inline store {
@@ -20,7 +21,7 @@ inline std::uint64_t digest_of(std::string_view value) { return checksum(as_byte
 
 // Until this is written a generation may lack any record, so it
 // answers nobody. Every request demands it, so clients of another version can change nothing.
-inline constexpr const char* kOpenKey = "open/" LAYERCAST_VERSION;
+inline const std::string kOpenKey = "open/" + release_name();
 
 // Present once an operator has begun a run in this generation. It holds the latest one's serial.
 inline constexpr const char* kBegunKey = "begun";

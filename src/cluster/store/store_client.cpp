@@ -79,7 +79,7 @@ std::vector<KeptRun> runs_in(const Records& records) {
     const RunHeader header = parse_stored_run(value);
     runs.push_back({header.id, last_number_in(key), header.pieces});
     runs.back().blank = header.blank;
-    runs.back().of_another_release = header.release != LAYERCAST_VERSION;
+    runs.back().of_another_release = header.release != release_name();
   }
   return runs;
 }
@@ -100,7 +100,7 @@ std::optional<std::string> why_closed(const Records& records, const KeyRange& ma
     const std::size_t slash = open->first.find('/');
     return fmt::format("runs version {} of Layercast, and this is {}",
                        slash == std::string::npos ? "0.2.0" : open->first.substr(slash + 1),
-                       LAYERCAST_VERSION);
+                       release_name());
   }
   const bool is_filled = records.lower_bound(marks.begin) == records.lower_bound(marks.end);
   if (records.contains(kOpenKey) && is_filled) return std::nullopt;
@@ -159,7 +159,7 @@ bool StoreClient::publish(const RunSettings& settings, std::uint64_t last, Durat
     return create(last, {{key, value}}, limit) == Records{{key, value}};
   };
   const std::string text = serialize(settings);
-  RunHeader run{.id = settings.id, .blank = settings.blank, .release = LAYERCAST_VERSION};
+  RunHeader run{.id = settings.id, .blank = settings.blank, .release = release_name()};
   for (std::size_t offset = 0; offset < text.size(); offset += kPieceBytes) {
     const std::string_view piece = std::string_view(text).substr(offset, kPieceBytes);
     if (!stored(piece_key(settings.serial, run.pieces++), compress(piece))) return false;

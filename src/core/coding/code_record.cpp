@@ -32,7 +32,7 @@ struct Recorder {
 CodeRecord record_of(const LayerCode& code) { return std::visit(Recorder(), code); }
 
 LayerCode code_of(const CodeRecord& record, LayerSize size, std::uint32_t coding_version) {
-  if (record.shuffled && coding_version <= kLastWithRetiredCodes)
+  if (record.shuffled && coding_version <= kLastWithDrawnRows)
     return DrawnCode{{record.weight, record.globals}, record.sturdy};
   if (record.shuffled) {
     return ShuffledCode{{record.weight, record.globals},

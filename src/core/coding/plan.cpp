@@ -26,7 +26,8 @@ void visit(Archive& archive, SomePlan& plan) {
     if (plan.coding_version > 1) archive.numbers(code.groups, code.globals, layer.mode);
     if (plan.coding_version > 2) archive.numbers(code.weight);
     if (plan.coding_version > 3) archive.flag(code.shuffled);
-    if (plan.coding_version == 4) archive.flag(code.sturdy);
+    if (plan.coding_version > 3 && plan.coding_version <= kLastWithDrawnRows)
+      archive.flag(code.sturdy);
     if constexpr (!std::is_const_v<SomePlan>)
       layer.code = code_of(code, {layer.source_packets, layer.packets}, plan.coding_version);
   });
@@ -87,11 +88,13 @@ constexpr std::uint32_t kMaxPayload = 0xffff;
 constexpr std::size_t kMaxSlots = 1 << 24;
 
 bool may_have(std::uint32_t version, const LayerCode& code) {
-  if (is_retired(code) && version > kLastWithRetiredCodes) return false;
-  if (std::holds_alternative<GroupedCode>(code)) return version >= 2;
-  if (std::holds_alternative<RoundCode>(code)) return version >= 3;
-  if (std::holds_alternative<DrawnCode>(code)) return version >= 4;
-  return std::holds_alternative<RandomCode>(code) || version >= 5;
+  const auto is_from = [&](std::uint32_t first, std::uint32_t last) {
+    return version >= first && version <= last;
+  };
+  if (std::holds_alternative<GroupedCode>(code)) return is_from(2, kLastWithRoundsAndGroups);
+  if (std::holds_alternative<RoundCode>(code)) return is_from(3, kLastWithRoundsAndGroups);
+  if (std::holds_alternative<DrawnCode>(code)) return is_from(4, kLastWithDrawnRows);
+  return std::holds_alternative<RandomCode>(code) || version > kLastWithDrawnRows;
 }
 
 bool header_can_name(std::uint32_t version, const LayerAllocation& layer) {

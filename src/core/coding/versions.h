@@ -6,7 +6,8 @@
 //   2      those, and groups; modes           2        64          the same
 //   3      those, and XOR rows in rounds      3        64          XXH3 in strips
 //   4      those, and shuffled in drawn rows  4        64          the same
-//   5      random, and shuffled in dealt rows 5        16          layer_checksum.h, in a trailer
+//   5      random, and shuffled in drawn rows 5        16          layer_checksum.h, in a trailer
+//   6      random, and shuffled in dealt rows 5        16          the same
 #pragma once
 
 #include <algorithm>
@@ -15,12 +16,13 @@
 namespace layercast::inline coding {
 
 // A plan is stored in the format of the same number.
-inline constexpr std::uint32_t kCodingVersion = 5;
+inline constexpr std::uint32_t kCodingVersion = 6;
 inline constexpr std::uint8_t kHeaderVersion = 5;
-inline constexpr std::uint32_t kLastWithRetiredCodes = 4;
+inline constexpr std::uint32_t kLastWithRoundsAndGroups = 4;
+inline constexpr std::uint32_t kLastWithDrawnRows = 5;
 
 constexpr std::uint8_t header_version_for(std::uint32_t coding_version) {
-  return coding_version == kCodingVersion ? kHeaderVersion : std::max(coding_version, 2U);
+  return std::clamp<std::uint32_t>(coding_version, 2, kHeaderVersion);
 }
 
 constexpr bool has_trailer(std::uint32_t header_version) { return header_version >= 5; }

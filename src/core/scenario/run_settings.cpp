@@ -8,13 +8,13 @@
 #include "core/scenario/limits.h"
 #include "core/scenario/packed_numbers.h"
 #include "core/scenario/schema/schema.h"
+#include "core/scenario/settings_format.h"
 
 namespace layercast::inline scenario {
 namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::uint32_t kFormat = 6;
 constexpr std::uint32_t kMaxExtraHeadStartMs = 10'000;
 
 constexpr std::array<std::string_view, 3> kAssumptionNames{"none", "frozen", "independent"};
@@ -377,7 +377,7 @@ std::vector<HostRoom> read_rooms(const Setting& list, std::uint32_t hosts) {
 
 RunSettings read_settings(const Setting& document) {
   const std::uint32_t format = document["format"].whole(1, std::numeric_limits<unsigned>::max());
-  refuse_newer_format("the run's settings", format, kFormat);
+  refuse_newer_format("the run's settings", format, kSettingsFormat);
   StoredAttachments attachments;
   RunSettings settings{.id = document["id"].whole(),
                        .serial = document["serial"].whole(),
@@ -426,7 +426,7 @@ HostRoom RunSettings::room_of(std::uint32_t host) const {
 
 std::string serialize(const RunSettings& settings) {
   Json document{
-      {"format", kFormat},
+      {"format", kSettingsFormat},
       {"id", settings.id},
       {"serial", settings.serial},
       {"scenario", document_of(settings.scenario)},

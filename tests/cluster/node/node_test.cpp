@@ -40,10 +40,10 @@ TEST_F(DataDirectory, IsRefusedToAnotherNodeOrCluster) {
 
 TEST_F(DataDirectory, IsRefusedInANewerFormat) {
   make_directory(path);
-  write_file(path / "node.json", R"({"format": 8})");
+  write_file(path / "node.json", R"({"format": 9})");
   write_file(path / "ledger.db", "a newer ledger");
   EXPECT_THAT([&] { claim(cluster, "store-1"); }, ThrowsMessage<BadInput>(HasSubstr("newer")));
-  EXPECT_EQ(read_file(path / "node.json"), R"({"format": 8})");
+  EXPECT_EQ(read_file(path / "node.json"), R"({"format": 9})");
   EXPECT_EQ(read_file(path / "ledger.db"), "a newer ledger");
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(path), {}), 2);
 }

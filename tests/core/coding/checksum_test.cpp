@@ -9,7 +9,7 @@ namespace layercast {
 namespace {
 
 LayerIdentity identity_of(std::size_t bytes, std::uint32_t packet_bytes,
-                          std::uint32_t version = kCodingVersion) {
+                          std::uint32_t version = kHeaderVersion) {
   return {version,     9, 0x1122334455667788,
           5,           3, static_cast<std::uint32_t>(divide_up(bytes, packet_bytes)),
           packet_bytes};
@@ -70,7 +70,7 @@ LAYERCAST_FOR_EACH_KERNEL(Scattered);
 
 // A layer's source packets as a phone has them, with anything after their payloads.
 struct Received {
-  Received(ByteView layer, std::uint32_t packet_bytes, std::uint32_t version = kCodingVersion)
+  Received(ByteView layer, std::uint32_t packet_bytes, std::uint32_t version = kHeaderVersion)
       : identity(identity_of(layer.size(), packet_bytes, version)) {
     const LayerContent content{static_cast<std::uint32_t>(layer.size()),
                                LayerChecksum(identity).of(layer)};
@@ -99,7 +99,7 @@ TEST_P(Scattered, PacketsPassWithTheChecksumOfTheirJoinedBytes) {
        {1, 63, 64, 65, 68, 100, 120, 127, 128, 194, 1000, 1023, 1024, 1400, 4097}) {
     for (const std::size_t size : {1, 240, 241, 256, 257, 999, 1000, 1001, 1023, 1024, 1025, 1088,
                                    1089, 2048, 2049, 3684, 8000, 8001, 70'000}) {
-      for (const std::uint32_t version : {2U, 3U, kCodingVersion}) {
+      for (const std::uint32_t version : {2U, 3U, std::uint32_t{kHeaderVersion}}) {
         ASSERT_EQ(Received(ByteView(all).first(size), packet_bytes, version).verify(kernel()), size)
             << "in packets of " << packet_bytes;
       }
@@ -131,7 +131,7 @@ TEST_P(Scattered, PacketsDoNotPassAsAnotherLayerThoughTheyBringTheirOwnChecksum)
 
 // Outcomes of stored runs with `corrupt` hang on this.
 TEST_P(Scattered, APhoneChecksThePaddingFromVersion3) {
-  for (const std::uint32_t version : {2U, 3U, 4U, kCodingVersion}) {
+  for (const std::uint32_t version : {2U, 3U, 4U, std::uint32_t{kHeaderVersion}}) {
     const Received layer(Bytes(10), 64, version);
     layer.packets[0][63] = 1;
     EXPECT_EQ(layer.verify(kernel()).has_value(), version == 2) << version;

@@ -154,7 +154,7 @@ void expect_what_each_header_says(const MadeUpSegment& segment, const Layering& 
 
     const std::size_t index = header.layer - 1;
     std::vector<Bytes> tails;
-    if (plan.coding_version == kCodingVersion) {
+    if (has_trailer(header_version_for(plan.coding_version))) {
       EXPECT_EQ(first_slot_in(header.phase, plan.allocation.schedule.size()), slot);
       const Trailer trailer = trailer_of(plan.contents[index]);
       tails.emplace_back(trailer.begin(), trailer.end());

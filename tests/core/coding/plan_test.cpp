@@ -53,12 +53,12 @@ TEST(Plan, KeepsItsShuffledCodeFromTheFourthFormat) {
   EXPECT_FALSE(is_consistent(segment.in_version(3).plan));
 }
 
-TEST(Plan, HasDealtRowsOnlyFromTheFifthFormatAndDrawnOnesOnlyBefore) {
+TEST(Plan, HasDealtRowsOnlyFromTheSixthFormatAndDrawnOnesOnlyBefore) {
   const MadeUpSegment segment({{3750, 90, kAnyShuffled}}, 100);
   ASSERT_TRUE(segment.plan.allocation.layers[0].has_count_law());
-  EXPECT_EQ(parse_plan(serialize(segment.plan)), segment.plan);
-  for (Plan plan : {segment.plan, segment.in_version(4).plan}) {
-    plan.coding_version = 4 + kCodingVersion - plan.coding_version;
+  for (Plan plan : {segment.plan, segment.in_version(5).plan}) {
+    EXPECT_EQ(parse_plan(serialize(plan)), plan);
+    plan.coding_version = 5 + 6 - plan.coding_version;
     EXPECT_FALSE(is_consistent(plan));
   }
 }

@@ -422,7 +422,8 @@ TEST(Phone, ChoosesThePacketsFromRoundsThatRelease050Did) {
 TEST(Phone, ChoosesTheSameShuffledPacketsInEveryBuild) {
   const std::initializer_list<LayerWish> layers{{6000, 150, kAnyShuffled},
                                                 {15'000, 380, kAnyShuffled}};
-  EXPECT_EQ(digest_under_corruption(4, layers), 8892763034175296286U);
+  for (const std::uint32_t version : {4U, 5U})
+    EXPECT_EQ(digest_under_corruption(version, layers), 8892763034175296286U);
   EXPECT_EQ(digest_under_corruption(kCodingVersion, layers), 13406513349135232155U);
 }
 

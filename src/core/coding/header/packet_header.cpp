@@ -8,7 +8,7 @@
 namespace layercast::inline coding {
 namespace {
 
-enum class WireCode : std::uint8_t { kRandomBytes, kRandomBinary, kShuffled };
+enum class WireCode : std::uint8_t { kRandomBytes, kRandomBinary, kDrawn, kDealt };
 
 // Little-endian, in this order from the lowest bit, with no gaps.
 struct Wire {
@@ -32,7 +32,9 @@ struct WireRows {
 
 std::optional<WireRows> wire_rows_of(const CodeRows& rows) {
   if (const auto* shuffled = std::get_if<ShuffledRows>(&rows))
-    return WireRows{WireCode::kShuffled, shuffled->weight};
+    return WireRows{WireCode::kDealt, shuffled->weight};
+  if (const auto* drawn = std::get_if<DrawnRows>(&rows))
+    return WireRows{WireCode::kDrawn, drawn->weight};
   const auto* random = std::get_if<RandomRows>(&rows);
   if (random == nullptr) return std::nullopt;
   const bool is_binary = random->field == Field::kBinary;
@@ -45,7 +47,9 @@ std::optional<CodeRows> rows_of(const WireRows& wire) {
       return RandomRows{Field::kBytes, wire.shape};
     case WireCode::kRandomBinary:
       return RandomRows{Field::kBinary, wire.shape};
-    case WireCode::kShuffled:
+    case WireCode::kDrawn:
+      return DrawnRows{{wire.shape}};
+    case WireCode::kDealt:
       return ShuffledRows{wire.shape};
   }
   return std::nullopt;

@@ -1,5 +1,5 @@
-// The shuffled code of coding version 4. Each of its XOR rows is drawn by itself, so they must be
-// heavier than dealt ones. journal/decisions/shuffled-code.md has the proof of its law.
+// The shuffled code of coding versions 4 and 5. Each of its XOR rows is drawn by itself, so they
+// must be heavier than dealt ones. journal/decisions/shuffled-code.md has the proof of its law.
 #pragma once
 
 #include "core/coding/codes/shuffled_code.h"
