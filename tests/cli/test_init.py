@@ -93,14 +93,16 @@ def test_a_strict_client_accepts_the_certificates(layercast: Program, tmp_path: 
 
 
 @pytest.mark.needs(clock=True)
-@pytest.mark.parametrize("protocols", [[], ["layercast/99.0.0"]])
+@pytest.mark.parametrize("protocols", [[], ["layercast/99.0.0"], ["layercast/{printed}"]])
 def test_a_node_of_another_version_is_named(
     layercast: Program, tmp_path: Path, protocols: list[str]
 ) -> None:
     cluster = tmp_path / "cluster"
     here = init_on_loopback(layercast, cluster)
     other = serve_as(cluster, "store-1")
-    other.set_alpn_protocols(protocols)
+    # Q303. A program with other formats can print the same version.
+    printed = layercast("--version").stdout.split()[1]
+    other.set_alpn_protocols([name.format(printed=printed) for name in protocols])
     words = ("run", write_scenario(tmp_path), "--cluster", cluster, "--out", tmp_path / "run")
     with socket.create_server((here, 7400)) as listener, layercast.start(*words) as run:
         listener.settimeout(0.1)

@@ -95,6 +95,8 @@ def listed(cluster: Path) -> dict[str, bool]:
         ("0.6.0", "crashed", None),
         ("0.7.0", "stopped", None),
         ("0.7.0", "crashed", None),
+        ("e09af1e2", "stopped", None),
+        ("e09af1e2", "crashed", None),
     ],
 )
 def test_a_run_is_fetched_whole_from_upgraded_nodes(
@@ -117,11 +119,11 @@ def test_a_run_is_fetched_whole_from_upgraded_nodes(
     for copy in copies:
         assert len(plans) == 8 and plans_in(copy) == plans
         assert layercast("export", copy) == (tmp_path / "export.csv").read_text()
-        # V312. No earlier release opens settings of a format above 5.
-        assert json.loads((copy / "run.json").read_text())["format"] > 5
+        # V312. No earlier release opens settings of a format above 6.
+        assert json.loads((copy / "run.json").read_text())["format"] > 6
     assert not [*disks.glob("*/etcd"), *disks.glob("*/saved-log"), *disks.glob("*/*.damaged*")]
-    # T501. Earlier releases start on labels of up to format 6.
-    assert min(json.loads(label.read_text())["format"] for label in disks.glob("*/node*.json")) > 6
+    # T501. Earlier releases start on labels of up to format 7.
+    assert min(json.loads(label.read_text())["format"] for label in disks.glob("*/node*.json")) > 7
 
 
 def test_a_run_that_only_the_old_collectors_call_collected_outlasts_four_more(

@@ -167,13 +167,14 @@ TEST_F(StoreClientTest, WholeRunsKeepTheOrderOfTheirNotesWhateverTheClocksSay) {
 }
 
 TEST_F(StoreClientTest, TellsTheRunsThatAnotherReleaseBegan) {
-  begin_run(settings_of(3));
+  begin_run(settings_of(4));
   store.gateway(0).transact(
       {.puts = {{run_key(1), serialize(RunHeader{.id = 1})},
-                {run_key(2), serialize(RunHeader{.id = 2, .release = "0.6.1"})}}});
+                {run_key(2), serialize(RunHeader{.id = 2, .release = "0.6.1"})},
+                {run_key(3), serialize(RunHeader{.id = 3, .release = LAYERCAST_VERSION})}}});
 
   const auto is = [](bool other) { return testing::Field(&KeptRun::of_another_release, other); };
-  EXPECT_THAT(runs(), ElementsAre(is(true), is(true), is(false)));
+  EXPECT_THAT(runs(), ElementsAre(is(true), is(true), is(true), is(false)));
 }
 
 TEST_F(StoreClientTest, ARunOutlastsItsPlans) {
