@@ -20,6 +20,7 @@ HERE = Path(__file__).resolve().parent
 LIMIT_S = 900
 
 _bodies = {}
+_alone = set()
 
 
 class BugShows(AssertionError):
@@ -47,12 +48,16 @@ def files_by_bug():
 def body_of(bug: str) -> Callable[[], None]:
     file = files_by_bug()[bug]
     importlib.import_module(f"cases.{file.parent.name}.{file.stem}")
+    if bug in _alone:
+        os.environ["CASE_IS_ALONE"] = "1"
     return _bodies[bug]
 
 
 def _test(bug, cores, real_time, alone, body):
     assert bug not in _bodies, f"{bug} has two cases"
     _bodies[bug] = body
+    if alone:
+        _alone.add(bug)
 
     # In real time, an open bug may show only now and then.
     @pytest.mark.xfail(

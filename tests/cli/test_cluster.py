@@ -214,7 +214,7 @@ def test_the_default_receivers_are_no_more_than_can_restart(layercast: Program, 
     assert pool.phones_by_host("match") == {"host-1": 40}
 
 
-@pytest.mark.needs(cores=3, faults=True)
+@pytest.mark.needs(cores=3, faults=True, alone=True)
 def test_a_crowd_is_fitted_and_dealt_by_each_hosts_room(layercast: Program, pool: Pool) -> None:
     cpus = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cpus[2:])

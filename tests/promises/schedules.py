@@ -103,7 +103,11 @@ class Schedule:
         # Hosts that wake together all catch up at once, in what is left before a deadline.
         if self.hosts > 2 * HOSTS or (cores > 3 and NO_SLACK[0] in self.options):
             cores = 7
-        return {"cores": 6 if self.alone else cores, "faults": True, "alone": self.alone}
+        return {
+            "cores": 6 if self.alone else cores,
+            "faults": True,
+            "alone": self.alone or self.fitted,
+        }
 
     @property
     def rival_towers(self) -> bool:

@@ -22,6 +22,6 @@ def test_a_unit_test_catches_it(name: str, tmp_path: Path) -> None:
     copy_programs(build, tmp_path)
     tests = Path(shutil.copy(build / bug.unit_tests, tmp_path))
     assert f"[       OK ] {bug.unit_test} " in output_of(tests, bug.unit_test)
-    link_in(bug, build, [bug.unit_tests], tmp_path, flags="-O0")
+    link_in(bug, build, [bug.unit_tests], tmp_path)
     assert f"[  FAILED  ] {bug.unit_test} " in output_of(tests, bug.unit_test)
     shutil.rmtree(tmp_path)

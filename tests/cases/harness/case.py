@@ -13,6 +13,7 @@ from pathlib import Path
 from secrets import token_hex
 
 from cases.harness.processes import end_all
+from promises import margins
 from promises.history import now
 from promises.lab import trial
 from promises.lab.witness import Witness
@@ -52,12 +53,23 @@ def need(condition, why):
         raise Unsure(why)
 
 
+def need_within(used_s, limit_s, why):
+    margins.note(why, used_s, limit_s)
+    need(used_s < limit_s, f"{why}: {used_s:.1f} s")
+
+
+def need_the_machine():
+    """A crowd that one timing has sized leaves no room for other tests' use of the caches."""
+    need("CASE_IS_ALONE" in os.environ, "it plays a fitted or advised crowd, so mark it alone")
+
+
 def wait_for(done, limit_s, every_s=0.05):
-    end = time.monotonic() + limit_s
+    began = time.monotonic()
     while not done():
-        if time.monotonic() > end:
+        if time.monotonic() > began + limit_s:
             return False
         time.sleep(every_s)
+    margins.note("a wait", time.monotonic() - began, limit_s)
     return True
 
 

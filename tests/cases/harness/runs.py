@@ -7,9 +7,10 @@ import re
 import subprocess
 import time
 
-from cases.harness.case import PROGRAM, TMP, need, wait_for, write
+from cases.harness.case import PROGRAM, TMP, need, need_the_machine, wait_for, write
 from cases.harness.commands import as_json, outcomes
 from cases.harness.processes import children, kill, start, words_of
+from promises import margins
 
 # A few hundred cheap phones, so that no outcome depends on the machine's speed.
 STAND = """
@@ -38,8 +39,10 @@ class Command:
 
     def finish(self, limit_s=60):
         """Its status is None if it has not ended by then."""
+        began = time.monotonic()
         with contextlib.suppress(subprocess.TimeoutExpired):
             self.process.wait(limit_s)
+            margins.note("a command's end", time.monotonic() - began, limit_s)
         return self
 
     def kill(self):
@@ -72,7 +75,10 @@ class Run(Command):
     """The scenario is a file, or its text."""
 
     def __init__(self, out, scenario, *options, **how):
+        if "--fit" in options:
+            need_the_machine()
         self.out = TMP / out
+        self._last_at = 0
         if isinstance(scenario, str):
             scenario = write(f"{out}.toml", scenario)
         super().__init__("run", scenario, "--out", self.out, *options, **how)
@@ -91,7 +97,12 @@ class Run(Command):
         return self
 
     def at(self, seconds):
-        time.sleep(max(0, self.zero + seconds - time.monotonic()))
+        """Notes how much of the time since the last call the case's own steps took."""
+        passed = time.monotonic() - self.zero
+        margins.note("the steps before a strike", passed - self._last_at, seconds - self._last_at)
+        time.sleep(max(0, seconds - passed))
+        margins.note_strike(time.monotonic() - self.zero - seconds)
+        self._last_at = seconds
 
     def pid_of(self, name):
         """Of a local run's node."""
@@ -109,6 +120,8 @@ class Run(Command):
 
     def advised(self, option):
         """The number that its refusal offers for the option."""
+        if "--phones" in option:
+            need_the_machine()
         advice = self.refused() and re.findall(rf"{option} (\d+)", self.said)
         need(advice, f"no {option} was offered: {self.said[-400:]}")
         return int(advice[0])
@@ -116,6 +129,7 @@ class Run(Command):
     def result(self):
         """The verdict's object, once it has ended."""
         need(self.wait() in (0, 1), f"the run failed: {self.said[-400:]}")
+        margins.note("segments to resume", self.json.get("slowest_resume") or 0, 2)
         return self.json
 
     def counts(self, *wanted):

@@ -125,7 +125,7 @@ def fitted_to_two_hosts(*more, spread_ms):
     return cluster.run("run", *options, *settings, *more, scenario=KESTREL).on_air()
 
 
-@fault_case("KA10", cores=3)
+@fault_case("KA10", cores=3, alone=True)
 def test_a_brief_gap_in_a_cores_time_costs_nothing():
     """Busy processes stand in for a hypervisor that takes the core away."""
     run = fitted_to_two_hosts("--stand-ins=never", spread_ms=950)
@@ -136,7 +136,7 @@ def test_a_brief_gap_in_a_cores_time_costs_nothing():
     conclude(not harm(verdict), summary(verdict))
 
 
-@fault_case("V101", cores=3)
+@fault_case("V101", cores=3, alone=True)
 def test_a_machine_that_slows_costs_nothing_while_another_has_room():
     """Busy processes stand in for the other thread of a rented core."""
     run = fitted_to_two_hosts(spread_ms=750)
@@ -145,7 +145,7 @@ def test_a_machine_that_slows_costs_nothing_while_another_has_room():
     conclude(not harm(verdict), summary(verdict))
 
 
-@fault_case("Z1702", cores=3)
+@fault_case("Z1702", cores=3, alone=True)
 def test_guests_do_not_wait_on_an_idle_core_for_a_receiver_that_crawls():
     """The stand-in's own receiver is moved to the dead host's core, beside busy processes."""
     cores = {"host-1": on_core(0), "host-2": on_core(1)}
@@ -161,7 +161,7 @@ def test_guests_do_not_wait_on_an_idle_core_for_a_receiver_that_crawls():
     conclude(verdict["absent_share"] < 0.2, f"{verdict['absent_share']:.0%} were absent")
 
 
-@fault_case("V63")
+@fault_case("V63", alone=True)
 def test_restarts_of_the_back_end_cost_a_fitted_crowd_nothing():
     """On two cores. A stall of the machine costs far less than the limit."""
     enter_namespaces()

@@ -217,7 +217,7 @@ loss = [0.01, 0.05]
     )
 
 
-@fault_case("M600")
+@fault_case("M600", alone=True)
 def test_many_hosts_with_a_late_spread_fit_or_are_refused():
     """Ten hosts to a core, and a late spread: `run` must refuse it, or name a crowd that fits."""
     SEGMENTS = 6
@@ -230,7 +230,7 @@ def test_many_hosts_with_a_late_spread_fit_or_are_refused():
     conclude(sum(harm(verdict).values()) <= SEGMENTS * verdict["phones"] // 200, summary(verdict))
 
 
-@fault_case("V60")
+@fault_case("V60", alone=True)
 def test_an_accepted_run_has_time_for_phones_in_a_rare_fade():
     """The slow kernel only keeps the stream small. The control spreads the same loss evenly."""
     os.environ["LAYERCAST_KERNEL"] = "portable"

@@ -39,7 +39,7 @@ class BusyLoops:
         send(self._pids, signal.SIGSTOP)
 
 
-@fault_case("KA9")
+@fault_case("KA9", alone=True)
 def test_bursts_that_take_every_core_cost_a_fitted_crowd_nothing() -> None:
     """A burst outlasts the margin eight times, and a segment twice."""
     few_cores()

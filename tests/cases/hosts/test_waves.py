@@ -6,7 +6,16 @@ import re
 import signal
 import time
 
-from cases.harness.case import CONTROL, KESTREL, NOT_HERE, conclude, enter_namespaces, finish, need
+from cases.harness.case import (
+    CONTROL,
+    KESTREL,
+    NOT_HERE,
+    conclude,
+    enter_namespaces,
+    finish,
+    need,
+    need_the_machine,
+)
 from cases.harness.cluster import TOWERS, Cluster
 from cases.harness.commands import SPOILT, fault, harm, rows, sets, summary
 from cases.harness.processes import children, family, send, words_of
@@ -22,7 +31,7 @@ def air_or_skip(run):
     run.on_air()
 
 
-@fault_case("S321")
+@fault_case("S321", alone=True)
 def test_a_short_cut_costs_many_receivers_to_a_core_nothing():
     """Cuts of 1.2 s that take the end of a block must cost no outcome."""
     cuts = "".join(
@@ -35,7 +44,7 @@ def test_a_short_cut_costs_many_receivers_to_a_core_nothing():
     conclude(not harm(verdict), summary(verdict))
 
 
-@fault_case("V300")
+@fault_case("V300", alone=True)
 def test_a_short_pause_of_both_towers_costs_ten_hosts_on_a_core_nothing():
     """They have half of the advised crowd, and the back end has another core."""
     enter_namespaces()
@@ -57,6 +66,7 @@ group = [{ name = "stand", phones = 1000000, target_layer = 3, loss = [0.05, 0.2
     cluster = Cluster(
         10, scenario, ["--min-hosts=10"], prefix=lambda name: apart if "host" in name else ()
     ).start()
+    need_the_machine()
     probe = cluster.run("probe").finish()
     advice = re.search(r"--phones (\d+)", probe.said)
     if not advice:
@@ -67,7 +77,7 @@ group = [{ name = "stand", phones = 1000000, target_layer = 3, loss = [0.05, 0.2
     conclude(run.status == 0 and not harm(run.json), f"{run.verdict}: {run.json.get('causes')}")
 
 
-@fault_case("V162", cores=4)
+@fault_case("V162", cores=4, alone=True)
 def test_a_receiver_that_stutters_holds_up_no_other():
     """One of 40 is stopped for 20 ms at a time, as `cpulimit` would do it.
 

@@ -2,7 +2,7 @@
 
 import time
 
-from cases.harness.case import CONTROL, conclude, need
+from cases.harness.case import CONTROL, conclude, need_within
 from cases.harness.cluster import (
     FOUR_PHONES,
     STORES,
@@ -34,7 +34,7 @@ def test_stop_takes_nothing_from_an_earlier_run_that_a_restored_store_has_as_its
     second.at(9.7)  # So the stop comes at the time of the first run's last segments.
     cluster.kill(*TOWERS)
     stopped = as_json("stop", cluster.path).get("stopped")
-    need(time.monotonic() - second.zero < 25, "the stop came late")
+    need_within(time.monotonic() - second.zero - 9.7, 15.3, "the stop came late")
     verdict = cluster.fetch("first", "--wait=3").verdict
     segments = len({row.segment for row in rows("first")})
     conclude(

@@ -4,7 +4,7 @@ import re
 import signal
 import time
 
-from cases.harness.case import CONTROL, conclude, need, wait_for
+from cases.harness.case import CONTROL, conclude, need, need_within, wait_for
 from cases.harness.cluster import FORTY_PHONES, FOUR_PHONES, STORES, TOWERS, small_cluster
 from cases.harness.commands import as_json, call, faults, rows, run_id, summary
 from cases.harness.shim import shim
@@ -69,7 +69,7 @@ def test_no_fault_strikes_after_a_stop_that_follows_the_last_block():
     cluster.start()
     run.at(6)
     need(call("stop", cluster.path).returncode == 0, "stop failed")
-    need(time.monotonic() < run.zero + 10, "stop was slow")
+    need_within(time.monotonic() - run.zero - 6, 4, "stop was slow")
     run.at(13)
     dead = [tower for tower in TOWERS if cluster.metric(tower, "ready") is None]
     conclude(not dead, f"killed after `stop`: {dead}; the status of `run` is {run.status}")
@@ -84,7 +84,7 @@ def test_a_run_that_is_stopped_while_both_towers_are_dead_ends():
     cluster.kill(*TOWERS[: 1 if CONTROL else 2])
     need(as_json("stop", cluster.path).get("stopped") == run_id("match"), "stop failed")
     stopped_s = time.monotonic() - run.zero
-    need(stopped_s < 12, "stop was slow")
+    need_within(stopped_s - 2.5, 9.5, "stop was slow")
     run.at(17)
     cluster.start()
     run.wait()

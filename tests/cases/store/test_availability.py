@@ -21,6 +21,7 @@ from cases.harness.case import (
     enter_namespaces,
     finish,
     need,
+    need_within,
     wait_for,
 )
 from cases.harness.cluster import (
@@ -38,6 +39,7 @@ from cases.harness.runs import STAND, Run
 from cases.harness.schedule import rehearse
 from cases.harness.seccomp import forbid
 from cases.marks import fault_case
+from promises import margins
 from promises.lab.conditions import Conditions
 
 
@@ -57,12 +59,12 @@ def test_a_crashing_member_does_not_stop_a_rebuild():
     day = sealed({f"plans/{1:016x}/{segment:010}": plan for segment in range(PLANS)})
     plant_the_day = planted_in_advance(cluster, STORES, day)
     outage = time.monotonic() - run.zero
-    need(outage < 8, "too little of the run is left")
+    need_within(outage, 8, "too little of the run is left")
     cluster.kill(*STORES)
     plant_the_day()
     cluster.start(*STORES).serving()
     back = time.monotonic() - run.zero - outage
-    need(back < 8, f"the first outage was too long: {back:.1f} s")
+    need_within(back, 8, "the first outage was too long")
     for crash in range(2):
         run.at(outage + 9 + crash)
         cluster.kill("store-2")
@@ -296,6 +298,7 @@ def test_a_rebuild_of_a_days_plans_keeps_the_run_on_air():
     for member in STORES:
         plant(cluster, member, {f"plans/{1:016x}/{segment:010}": plan for segment in range(PLANS)})
     cluster.start(*STORES)
+    margins.note("the planting, of the plans ahead", time.monotonic() - run.zero, 24)
     lost = run.result()["causes"].get("off_air", 0)
     conclude(lost == 0, f"{lost} outcomes were off air")
 

@@ -9,7 +9,16 @@ import sqlite3
 import subprocess
 import time
 
-from cases.harness.case import CONTROL, PROGRAM, TMP, conclude, enter_namespaces, need, wait_for
+from cases.harness.case import (
+    CONTROL,
+    PROGRAM,
+    TMP,
+    conclude,
+    enter_namespaces,
+    need,
+    need_within,
+    wait_for,
+)
 from cases.harness.cluster import FOUR_PHONES, STORES, TOWERS, TWO_GROUPS, small_cluster
 from cases.harness.ledgers import _seal, change, plant, stopped_after_a_run, value_of
 from cases.harness.shim import shim
@@ -295,7 +304,7 @@ def test_a_briefly_wrong_video_file_still_airs():
             need(noticed, "no tower noticed")
         file.write_bytes(b"v" * 1500)
         early_s = SEGMENT - (time.monotonic() - run.zero)
-        need(early_s > 2, "it was put right too late")
+        need_within(SEGMENT - early_s, SEGMENT - 2, "it was put right too late")
         verdict = run.result()
         lost = verdict["causes"].get("off_air", 0)
         said = [line for line in run.said.splitlines() if line.startswith("Off air")]

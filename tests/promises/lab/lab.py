@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from pathlib import Path
 
+from promises import margins
 from promises.cluster import Cluster, Node
 from promises.etcd import UNANSWERED, Member
 from promises.faults import CUTS, KILLS, Fault, Kind
@@ -161,6 +162,7 @@ class Lab:
         if fault.target == STORE_LEADER:
             fault = replace(fault, target=self.store_leader() or "store-1")
         start = now()
+        margins.note_strike(start - fault.start)
         if math.isinf(fault.end):
             self._for_good.enter_context(self._effect(fault))
             return replace(fault, start=start)

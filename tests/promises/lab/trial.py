@@ -13,6 +13,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from promises import margins
 from promises.faults import MACHINE, OPERATOR, Fault, Kind, write_faults
 from promises.history import History, Started, now, parse_event
 from promises.judge.findings import Findings
@@ -241,8 +242,8 @@ class _Rehearsal:
         return answers()[-1]
 
     def _tend_until(self, done: Callable[[], bool], limit_s: float = float("inf")) -> None:
-        limit = now() + limit_s
-        while not done() and now() < limit:
+        began = now()
+        while not done() and now() < began + limit_s:
             self._lab.tend()
             if now() > self._usage_noted + USAGE_EVERY_S:
                 self._note_usage()
@@ -250,6 +251,7 @@ class _Rehearsal:
                 self._looked = now()
                 self._lab.look_into_a_ring(self._started)
             time.sleep(TEND_S)
+        margins.note("a wait of the lab's", now() - began, limit_s)
 
     def _note_usage(self) -> None:
         self._usage_noted = now()

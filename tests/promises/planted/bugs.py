@@ -353,17 +353,21 @@ def copy_programs(build: Path, home: Path) -> None:
             shutil.copy(build / helper, home)
 
 
-def link_in(bug: Bug, build: Path, targets: Sequence[str], home: Path, flags: str = "") -> None:
+def link_in(bug: Bug, build: Path, targets: Sequence[str], home: Path) -> None:
     """Makes the targets in `home`, with the one patched file ahead of the build's libraries."""
-    patched, planted = home / "patched.cpp", home / "patched.o"
+    # In a place of its own, so that ccache spares the fault tests the compiler's load.
+    patched, planted = build / "planted" / f"{bug.name}.cpp", home / "patched.o"
+    patched.parent.mkdir(exist_ok=True)
+    draft = patched.with_suffix(f".{os.getpid()}")
     # A patch has no context, so it applies for as long as the line that it changes stands.
-    options = ["--force", "--ignore-whitespace", "--quiet", f"--output={patched}"]
+    options = ["--force", "--ignore-whitespace", "--quiet", f"--output={draft}"]
     subprocess.run(["patch", *options, REPOSITORY / bug.source, bug.patch], check=True)
+    draft.replace(patched)
 
     steps = {name: _commands(build, name) for name in targets}
     compiling = next(c for each in steps.values() for c in each if c.endswith(f"/{bug.source}"))
     # A planted bug may leave a variable unused.
-    _run(f"{compiling.partition(' -MD ')[0]} {flags} -w -o {planted} -c {patched}", build)
+    _run(f"{compiling.partition(' -MD ')[0]} -w -o {planted} -c {patched}", build)
     for name, (*before, linking) in steps.items():
         if compiling in before:
             _run(linking.replace(f" -o {name} ", f" {planted} -o {home / Path(name).name} "), build)
