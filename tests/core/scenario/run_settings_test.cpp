@@ -108,7 +108,7 @@ TEST(RunSettings, ShedPeaksIfTheyWereStoredBeforeThatWasAChoice) {
   const std::string text = serialize(elaborate_settings());
   EXPECT_FALSE(parse_run_settings(text).scenario.shed_peaks);
   const std::string older =
-      changed(changed(text, "\"shed_peaks\":false,", ""), "\"format\":6", "\"format\":2");
+      changed(changed(text, "\"shed_peaks\":false,", ""), "\"format\":7", "\"format\":2");
   EXPECT_TRUE(parse_run_settings(older).scenario.shed_peaks);
   EXPECT_TRUE(parse_run_settings(serialize(parse_run_settings(older))).scenario.shed_peaks);
 }
@@ -170,7 +170,7 @@ TEST(RunSettings, ThatAreCutShortInvalidOrNewerAreRefused) {
   EXPECT_THROW(parse_run_settings(text.substr(0, text.size() - 1)), BadInput);
   EXPECT_THAT([&] { parse_run_settings(changed(text, "\"budget\":2500", "\"budget\":0")); },
               ThrowsMessage<BadInput>(HasSubstr("scenario.budget")));
-  EXPECT_THAT([&] { parse_run_settings(changed(text, "\"format\":6", "\"format\":7")); },
+  EXPECT_THAT([&] { parse_run_settings(changed(text, "\"format\":7", "\"format\":8")); },
               ThrowsMessage<BadInput>(HasSubstr("format")));
 }
 
@@ -178,7 +178,7 @@ TEST(RunSettings, KeepTheRoundingOfEventsThatTheyWereStoredWith) {
   const std::string text = serialize(elaborate_settings());
   EXPECT_FALSE(parse_run_settings(text).scenario.unrounded_events);
   const RunSettings older = parse_run_settings(
-      changed(changed(text, ",\"unrounded_events\":false", ""), "\"format\":6", "\"format\":2"));
+      changed(changed(text, ",\"unrounded_events\":false", ""), "\"format\":7", "\"format\":2"));
   EXPECT_TRUE(older.scenario.unrounded_events);
   EXPECT_TRUE(parse_run_settings(serialize(older)).scenario.unrounded_events);
 }

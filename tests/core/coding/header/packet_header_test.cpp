@@ -28,7 +28,12 @@ Bytes written(const PacketHeader& header) {
 
 TEST(PacketHeader, HasItsBytes) {
   EXPECT_EQ(written(kUsual),
+            (Bytes{4, 3, 2, 1, 0b1010, 0, 25, 0, 0xa2, 0x0f, 0xfc, 1, 0, 1, 0xfc, 0xff}));
+  PacketHeader drawn = kUsual;
+  drawn.rows = DrawnRows{{25}};
+  EXPECT_EQ(written(drawn),
             (Bytes{4, 3, 2, 1, 0b1010, 0, 25, 0, 0xa2, 0x0f, 0xf8, 1, 0, 1, 0xfc, 0xff}));
+  EXPECT_EQ(parse_header(written(drawn)), drawn);
   EXPECT_FALSE(parse_header(ByteView(written(kUsual)).first(kPacketHeaderBytes - 1)));
 }
 
