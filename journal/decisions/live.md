@@ -29,8 +29,7 @@ whole, the packets of lower ones cost none either. An empty list means one strea
 | libavformat | A kept library | It gives a frame only once the next has begun, and its parser may hold one more, out of 100 ms. It probes before it starts. Layercast runs FFmpeg's programs, and links none of it. |
 | **PES payloads in a protobuf, and a new TS at the receiver** | The least bytes. The output is one program, whatever the inputs were. | A demuxer and a muxer of our own, of about 400 lines |
 
-The demuxer tells of a key frame with its first packet, by the random access flag, so it knows no codec. An encoder that does not set the flag
-is told that it has no key frames.
+The demuxer first took key frames from the random access flag, and knew no codec. [That did not last](live-demuxer.md).
 
 **Sound.** Each ffmpeg output cuts its sound into PES packets at its own places. Taking each rendition's own would leave a hole or an overlap of
 up to 350 ms at a change of quality, and splitting it into frames needs a parser for each codec. So all renditions carry the same input's sound.

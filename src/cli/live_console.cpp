@@ -1,10 +1,13 @@
 #include "cli/live_console.h"
 
+#include <fmt/core.h>
+
 #include <cerrno>
 #include <cmath>
 #include <csignal>
 
 #include "cli/progress_line.h"
+#include "core/scenario/wording.h"
 #include "results/export/json.h"
 
 namespace layercast::inline cli {
@@ -18,6 +21,11 @@ bool holds_something_else(const Path& stats) {
   std::string head(kFirstKey.size(), 0);
   head.resize(std::ifstream(stats).read(head.data(), std::ssize(head)).gcount());
   return !kFirstKey.starts_with(head);
+}
+
+std::string text_of(const UnitCount& left_out) {
+  return fmt::format("{} and {} of sound", counted(left_out.pictures, "picture"),
+                     counted(left_out.sound, "packet"));
 }
 
 }  // namespace
@@ -43,7 +51,16 @@ bool LiveConsole::is_due(const std::string& topic) {
 }
 
 void LiveConsole::complain(const Complaint& complaint) {
-  if (is_due(complaint.topic)) announce("warning: " + complaint.text);
+  if (complaint.left_out != UnitCount()) left_out_[complaint.topic] += complaint.left_out;
+  if (!is_due(complaint.topic)) return;
+  const auto so_far = left_out_.find(complaint.topic);
+  announce("warning: " + complaint.text +
+           (so_far == left_out_.end() ? "" : "\n  Left out so far: " + text_of(so_far->second)));
+}
+
+void LiveConsole::tell_what_was_left_out() const {
+  for (const auto& [topic, left_out] : left_out_)
+    announce(fmt::format("Left out ({}): {}", topic, text_of(left_out)));
 }
 
 void LiveConsole::show(const std::string& status) {

@@ -21,12 +21,14 @@ class LiveConsole {
   // holds something else.
   explicit LiveConsole(const std::optional<Path>& stats);
 
-  // Each topic is told at most once in ten seconds.
+  // Each topic is told at most once in ten seconds, and what it costs is always counted.
   void complain(const Complaint& complaint);
   Complain complainer() {
     return [this](const Complaint& complaint) { complain(complaint); };
   }
-  // Likewise, for a line on how it is going.
+  // All that each topic has cost.
+  void tell_what_was_left_out() const;
+  // A line on how it is going, at most once in ten seconds.
   void show(const std::string& status);
   // A file that fails is no reason to go off the air.
   void record(const nlohmann::ordered_json& line);
@@ -35,6 +37,7 @@ class LiveConsole {
   bool is_due(const std::string& topic);
 
   std::map<std::string, Instant> last_told_;
+  std::map<std::string, UnitCount> left_out_;
   std::ofstream stats_;
 };
 

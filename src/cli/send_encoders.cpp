@@ -75,19 +75,24 @@ nlohmann::ordered_json stats_of(const SendReport& report) {
 
 // Nothing unless the segment was too large.
 std::optional<Complaint> complaint_of_size(const SendReport& report, const RenditionSizes& planned,
-                                           std::uint32_t segment_ms) {
+                                           const Scenario& scenario) {
   const auto dropped = std::ranges::find_if(report.renditions, &RenditionReport::is_dropped);
+  const bool is_oversize =
+      !std::ranges::equal(report.renditions, planned, std::less_equal(), &RenditionReport::bytes);
   if (dropped == report.renditions.end() && report.keeps_promises) return std::nullopt;
-  std::string text = fmt::format("segment {} is too large for the budget, so ", report.segment);
-  if (report.keeps_promises) {
-    text += fmt::format("it goes without rendition {} and up.",
-                        dropped - report.renditions.begin() + 1);
+  if (dropped == report.renditions.end() && !is_oversize)
+    return Complaint{"promises", "this plan has less FEC than its promises need"};
+  const char* limit = scenario.coding.packets.empty() ? "the budget" : "coding.packets";
+  std::string text = fmt::format("segment {} is too large for {}, so ", report.segment, limit);
+  if (report.packets == 0) {
+    text += "not even its lowest rendition can go.";
+  } else if (report.keeps_promises) {
+    text += fmt::format("it goes without rendition {}.", dropped - report.renditions.begin() + 1);
   } else {
-    text += report.packets > 0
-                ? "only its lowest rendition goes, with less FEC than its promise needs."
-                : "not even its lowest rendition can go.";
+    text += fmt::format("it goes in renditions {}, with less FEC than their promise needs.",
+                        stats_of(report)["sent"].dump());
   }
-  text += " Raise the budget, or encode less:";
+  text += fmt::format(" Raise {}, or encode less:", limit);
   for (std::size_t index = 0; index < planned.size(); ++index) {
     const RenditionReport& rendition = report.renditions[index];
     if (rendition.bytes <= planned[index]) continue;
@@ -96,10 +101,10 @@ std::optional<Complaint> complaint_of_size(const SendReport& report, const Rendi
     text += fmt::format("\n  rendition {} has {} bytes, and {} are planned: {}", index + 1,
                         with_commas(rendition.bytes), with_commas(planned[index]),
                         beside_pictures < planned[index]
-                            ? encoder_options(planned[index], beside_pictures, segment_ms)
+                            ? encoder_options(planned[index], beside_pictures, scenario.segment_ms)
                             : "the sound takes them all, so lower -b:a");
   }
-  return Complaint{"too large", text};
+  return Complaint{"too large", text, false, report.left_out};
 }
 
 }  // namespace
@@ -117,18 +122,18 @@ ExitStatus send_encoders(const ScenarioOptions& options, const std::vector<std::
   station.check_mtu(scenario);
   if (refuse_small_budget(planner, options.request(), /*json=*/false))
     return ExitStatus::kBudgetTooSmall;
-  const BroadcastPlan plan(std::make_shared<BroadcastPlan::State>(planner));
+  const auto planned = std::make_shared<BroadcastPlan::State>(planner);
+  const BroadcastPlan plan(planned);
   const SenderState state = station.open_session(scenario);
   if (scenario.modes.size() > 1)
     announce("The network must send it in " + scenario.modes[scenario.coding.modes[0]].name);
-  Fitter fitter(plan, scenario.segments, state.key);
+  Fitter fitter(planned, state.key);
 
   LiveConsole& console = station.console();
   const auto tell = [&](const SendReport& report) {
     const nlohmann::ordered_json stats = stats_of(report);
     console.record(stats);
-    if (const auto complaint =
-            complaint_of_size(report, fitter.planned_sizes(), scenario.segment_ms))
+    if (const auto complaint = complaint_of_size(report, fitter.planned_sizes(), scenario))
       console.complain(*complaint);
     console.show(fmt::format("segment {}: renditions {} in {}, on air after {:.0f} ms",
                              report.segment, stats["sent"].dump(),
@@ -138,6 +143,7 @@ ExitStatus send_encoders(const ScenarioOptions& options, const std::vector<std::
   LiveSender sender(loop, {inputs, plan, fitter, station.state_file(), state, station.socket(),
                            console.complainer(), tell});
   run_until_interrupted(loop);
+  console.tell_what_was_left_out();
   return ExitStatus::kSuccess;
 }
 

@@ -16,6 +16,19 @@ inline constexpr MediaTime kPicture = std::chrono::milliseconds(40);
 inline const MediaTrack kH264{0x1b, {}};
 inline const MediaTrack kAac{0x0f, {0x0a, 4, 'e', 'n', 'g', 0}};
 
+// As much of H.264 as a reader of its start codes sees.
+inline const Bytes kDelimiter{0, 0, 0, 1, 0x09, 0xf0};
+inline const Bytes kParameterSets{0, 0, 0, 1, 0x67, 66, 1, 30, 0xe9, 0, 0, 0, 1, 0x68, 0xce, 0x3c};
+
+inline Bytes made_up_picture(bool is_key, const Bytes& noise) {
+  Bytes picture = kDelimiter;
+  if (is_key) picture.insert(picture.end(), kParameterSets.begin(), kParameterSets.end());
+  const Bytes slice = is_key ? Bytes{0, 0, 1, 0x65, 0x88} : Bytes{0, 0, 1, 0x41, 0x9a};
+  picture.insert(picture.end(), slice.begin(), slice.end());
+  for (const std::uint8_t byte : noise) picture.push_back(byte | 4);
+  return picture;
+}
+
 struct ClipWish {
   MediaTime start = std::chrono::seconds(2);
   int pictures = 25;
@@ -35,7 +48,8 @@ inline Clip made_up_clip(const ClipWish& wish) {
   if (wish.has_sound) clip.tracks.push_back(kAac);
   for (int picture = 0; picture < wish.pictures; ++picture) {
     const MediaTime time = kPicture * picture;
-    clip.units.push_back({0, 0xe0, time, time - wish.reordering, picture == 0, payload()});
+    clip.units.push_back({0, 0xe0, time, time - wish.reordering, picture == 0,
+                          made_up_picture(picture == 0, payload())});
     if (wish.has_sound && picture % 5 == 0)
       clip.units.push_back({1, 0xc0, time, time, true, payload()});
   }
@@ -65,12 +79,14 @@ struct Complaints {
   Complain complainer() {
     return [this](const Complaint& complaint) {
       text += complaint.text + "\n";
+      left_out += complaint.left_out;
       has_lasting = has_lasting || complaint.is_lasting;
     };
   }
 
   std::string text;
   bool has_lasting = false;
+  UnitCount left_out;
 };
 
 }  // namespace layercast

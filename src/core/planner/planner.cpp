@@ -151,8 +151,9 @@ std::optional<Plan> Planner::promised_plan(RunId run, std::uint32_t segment,
   if (memory.foresaw(sizes) && memory.keeps_promises()) return plan(run, segment, layers);
   const bool promises_nothing =
       memory.given().best_effort || (is_insisted_on(memory.given()) && !memory.keeps_promises());
-  std::optional<Allocation> alone =
-      promises_nothing ? memory.if_whole(memory.allocation(sizes)) : memory.certified_alone(sizes);
+  std::optional<Allocation> alone;
+  if (!promises_nothing || memory.keeps_promises()) alone = memory.certified_alone(sizes);
+  if (!alone && promises_nothing) alone = memory.if_whole(memory.allocation(sizes));
   if (!alone) return std::nullopt;
   return plan_with(*this, run, segment, layers, *std::move(alone));
 }

@@ -20,8 +20,29 @@ bool is_within_a_cycle(std::int64_t ticks) {
 
 }  // namespace
 
+// A track goes on in its equal, or else in another of its codec.
+std::vector<std::uint32_t> Clip::take_tracks(const std::vector<MediaTrack>& others) {
+  std::vector<std::uint32_t> places(others.size(), kMaxTracks);
+  for (const bool must_be_equal : {true, false}) {
+    for (std::size_t index = 0; index < others.size(); ++index) {
+      const MediaTrack& other = others[index];
+      for (std::uint32_t place = 0; place < kMaxTracks && places[index] == kMaxTracks; ++place) {
+        if (place == tracks.size() && !must_be_equal) tracks.push_back(other);
+        if (place >= tracks.size() || std::ranges::count(places, place) > 0) continue;
+        if (must_be_equal ? tracks[place] != other : tracks[place].type != other.type) continue;
+        tracks[place] = other;
+        places[index] = place;
+      }
+    }
+  }
+  return places;
+}
+
 void Clip::append(Clip next) {
+  const std::vector<std::uint32_t> places = take_tracks(next.tracks);
   for (MediaUnit& unit : next.units) {
+    unit.track = places[unit.track];
+    if (unit.track == kMaxTracks) continue;
     unit.pts += length;
     unit.dts += length;
     units.push_back(std::move(unit));
@@ -35,9 +56,20 @@ void Clip::take_sound_of(const Clip& other) {
   std::vector<MediaTrack> all = other.tracks;
   all.front() = tracks.front();
   tracks = std::move(all);
-  std::erase_if(units, [](const MediaUnit& unit) { return !unit.is_picture(); });
-  std::ranges::move(sound, std::back_inserter(units));
-  std::ranges::stable_sort(units, {}, &MediaUnit::dts);
+  // Each track keeps its order, even where a timestamp is stray.
+  auto next = sound.begin();
+  for (MediaUnit& unit : std::exchange(units, {})) {
+    if (!unit.is_picture()) continue;
+    while (next != sound.end() && next->dts < unit.dts) units.push_back(std::move(*next++));
+    units.push_back(std::move(unit));
+  }
+  std::move(next, sound.end(), std::back_inserter(units));
+}
+
+UnitCount Clip::count() const {
+  UnitCount all;
+  for (const MediaUnit& unit : units) all += unit.count();
+  return all;
 }
 
 std::size_t Clip::picture_bytes() const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/base/bytes.h"
+#include "live/complaint.h"
 
 namespace layercast::inline live {
 
@@ -44,6 +45,9 @@ struct MediaUnit {
   Bytes bytes;
 
   bool is_picture() const { return track == 0; }
+  UnitCount count() const {
+    return is_picture() ? UnitCount{.pictures = 1} : UnitCount{.sound = 1};
+  }
   bool operator==(const MediaUnit&) const = default;
 };
 
@@ -56,11 +60,17 @@ struct Clip {
 
   MediaTime end() const { return as_timestamp(start + length); }
   // Whether `next` goes on where this one ends, from the same encoder.
-  bool leads_to(const Clip& next) const { return end() == next.start && tracks == next.tracks; }
+  bool leads_to(const Clip& next) const {
+    return end() == next.start && tracks[0].type == next.tracks[0].type;
+  }
+  // Makes room for the units of another table of tracks, and gives the place of each. One for which
+  // no place is left gets kMaxTracks.
+  std::vector<std::uint32_t> take_tracks(const std::vector<MediaTrack>& others);
   void append(Clip next);
   // In place of its own. Both clips start with the same picture.
   void take_sound_of(const Clip& other);
   std::size_t picture_bytes() const;
+  UnitCount count() const;
 
   bool operator==(const Clip&) const = default;
 };

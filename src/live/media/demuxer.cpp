@@ -1,5 +1,7 @@
 #include "live/media/demuxer.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <array>
 #include <utility>
@@ -9,10 +11,8 @@
 namespace layercast::inline live {
 namespace {
 
-// MPEG-1, MPEG-2 and MPEG-4 video, H.264, H.265 and H.266.
-constexpr std::array<std::uint8_t, 6> kPictureTypes{0x01, 0x02, 0x10, 0x1b, 0x24, 0x33};
-// MPEG audio, private PES such as Opus or subtitles, AAC in ADTS and LATM, ID3, AC-3 and E-AC-3.
-constexpr std::array<std::uint8_t, 8> kSoundTypes{0x03, 0x04, 0x06, 0x0f, 0x11, 0x15, 0x81, 0x87};
+// Private sections, DSM-CC and SCTE-35, which come in no PES packets.
+constexpr std::array<std::uint8_t, 6> kSectionTypes{0x05, 0x0a, 0x0b, 0x0c, 0x0d, 0x86};
 
 // The low bits of two bytes.
 std::uint16_t number_at(ByteView bytes, std::size_t at, int bits) {
@@ -26,25 +26,52 @@ MediaTime timestamp_at(ByteView bytes, std::size_t at) {
 
 void append(Bytes& bytes, ByteView more) { bytes.insert(bytes.end(), more.begin(), more.end()); }
 
+// RFC 3550, 5.1, around whole packets as in RFC 2250. Other bytes stay as they are.
+ByteView without_rtp(ByteView bytes) {
+  if (bytes.size() < ts::kPacketBytes || bytes[0] >> 6 != 2) return bytes;
+  std::size_t head = 12 + 4 * (bytes[0] & 0xf);
+  if ((bytes[0] & 0x10) != 0) head += 4 + 4 * std::size_t{number_at(bytes, head + 2, 16)};
+  const std::size_t padding = (bytes[0] & 0x20) != 0 ? bytes.back() : 0;
+  if (head + padding >= bytes.size()) return bytes;
+  const ByteView payload = bytes.first(bytes.size() - padding).subspan(head);
+  return payload[0] == ts::kSyncByte && payload.size() % ts::kPacketBytes == 0 ? payload : bytes;
+}
+
 }  // namespace
 
 std::vector<Demuxed> Demuxer::push(ByteView bytes) {
-  append(unread_, bytes);
+  const bool is_between_packets = unread_.size() % ts::kPacketBytes == 0 && to_skip_ == 0;
+  append(unread_, is_between_packets ? without_rtp(bytes) : bytes);
   ByteView rest = unread_;
-  // One sync byte can be chance, so it takes two to find the step.
-  while (rest.size() >= ts::kPacketBytes + (is_in_step_ ? 0 : 1)) {
-    is_in_step_ =
-        rest[0] == ts::kSyncByte && (is_in_step_ || rest[ts::kPacketBytes] == ts::kSyncByte);
-    if (is_in_step_) read_packet(rest.first(ts::kPacketBytes));
-    if (!is_in_step_) ++stray_bytes_;
-    rest = rest.subspan(is_in_step_ ? ts::kPacketBytes : 1);
+  while (true) {
+    const std::size_t skipped = std::min(to_skip_, rest.size());
+    rest = rest.subspan(skipped);
+    to_skip_ -= skipped;
+    if (rest.size() < ts::kPacketBytes || !find_step(rest)) break;
+    if (stride_ > 0) read_packet(rest.first(ts::kPacketBytes));
+    if (stride_ == 0) ++stray_bytes_;
+    to_skip_ = std::max<std::size_t>(stride_, 1);
   }
   unread_ = Bytes(rest.begin(), rest.end());
   return std::exchange(found_, {});
 }
 
+// One sync byte can be chance, so it takes two. Returns false if it needs more bytes to tell.
+bool Demuxer::find_step(ByteView bytes) {
+  if (bytes[0] != ts::kSyncByte) stride_ = 0;
+  if (bytes[0] != ts::kSyncByte || stride_ > 0) return true;
+  for (const std::size_t stride : ts::kStrides) {
+    if (stride >= bytes.size()) return false;
+    if (bytes[stride] != ts::kSyncByte) continue;
+    stride_ = stride;
+    break;
+  }
+  return true;
+}
+
 std::vector<Demuxed> Demuxer::finish() {
   for (std::uint32_t track = 0; track < lanes_.size(); ++track) end_unit(track);
+  pictures_.flush(found_);
   return std::exchange(found_, {});
 }
 
@@ -64,10 +91,10 @@ void Demuxer::read_packet(ByteView bytes) {
   }
 
   const std::uint16_t pid = number_at(bytes, 1, 13);
-  if (pid == ts::kPatPid || pid == pmt_pid_) {
-    read_table_packet(packet, pid == ts::kPatPid ? pat_ : pmt_);
-  } else if (const auto lane = std::ranges::find(lanes_, pid, &Lane::pid); lane != lanes_.end()) {
+  if (const auto lane = std::ranges::find(lanes_, pid, &Lane::pid); lane != lanes_.end()) {
     read_track_packet(packet, lane - lanes_.begin());
+  } else if (const auto section = sections_.find(pid); section != sections_.end()) {
+    read_table_packet(packet, section->second);
   }
 }
 
@@ -78,47 +105,51 @@ void Demuxer::read_table_packet(const Packet& packet, Bytes& section) {
       packet.starts_unit ? std::min<std::size_t>(packet.payload[0], bytes.size()) : bytes.size();
   if (!section.empty()) {
     append(section, bytes.first(of_previous));
-    read_section(section);
+    read_sections(section);
   }
   if (!packet.starts_unit) return;
   section.clear();
   append(section, bytes.subspan(of_previous));
-  read_section(section);
+  read_sections(section);
 }
 
-// Empties it once it is whole.
-void Demuxer::read_section(Bytes& section) {
+// Takes those that are whole from its front.
+void Demuxer::read_sections(Bytes& sections) {
   constexpr std::size_t kBytesToLength = 3;
   constexpr std::size_t kHeadBytes = 8;
-  if (section.size() < kBytesToLength) return;
-  const std::size_t size = kBytesToLength + number_at(section, 1, 12);
-  if (section.size() < size) return;
-  const bool is_pat = &section == &pat_;
-  const Bytes held = std::exchange(section, {});
-  const ByteView whole = ByteView(held).first(size);
-  if (size < kHeadBytes + ts::kCrcBytes || ts::crc_of(whole) != 0) return;
-  const bool is_current_and_first = (whole[5] & 1) != 0 && whole[6] == 0;
-  if (!is_current_and_first) return;
-  const ByteView body = whole.first(size - ts::kCrcBytes).subspan(kHeadBytes);
-  if (is_pat && whole[0] == ts::kPatId) read_pat(body);
-  if (!is_pat && whole[0] == ts::kPmtId && number_at(whole, 3, 16) == program_) read_pmt(body);
+  while (sections.size() >= kBytesToLength && sections[0] != ts::kStuffing) {
+    const std::size_t size = kBytesToLength + number_at(sections, 1, 12);
+    if (sections.size() < size) return;
+    const Bytes whole(sections.data(), sections.data() + size);
+    sections = Bytes(sections.data() + size, sections.data() + sections.size());
+    if (size < kHeadBytes + ts::kCrcBytes || ts::crc_of(whole) != 0) continue;
+    const bool is_current_and_first = (whole[5] & 1) != 0 && whole[6] == 0;
+    if (!is_current_and_first) continue;
+    const ByteView body = ByteView(whole).first(size - ts::kCrcBytes).subspan(kHeadBytes);
+    if (whole[0] == ts::kPatId && &sections == &sections_[ts::kPatPid]) read_pat(body);
+    if (whole[0] == ts::kPmtId) read_pmt(number_at(whole, 3, 16), body);
+  }
+  if (!sections.empty() && sections[0] == ts::kStuffing) sections.clear();
 }
 
 void Demuxer::read_pat(ByteView body) {
+  programs_.clear();
   for (; body.size() >= 4; body = body.subspan(4)) {
     if (number_at(body, 0, 16) == 0) continue;  // That entry is the network's.
-    program_ = number_at(body, 0, 16);
-    pmt_pid_ = number_at(body, 2, 13);
-    return;
+    programs_.insert(number_at(body, 0, 16));
+    sections_.try_emplace(number_at(body, 2, 13));
   }
+  if (program_ && !programs_.contains(*program_)) program_.reset();
 }
 
-void Demuxer::read_pmt(ByteView body) {
+void Demuxer::read_pmt(std::uint16_t program, ByteView body) {
   constexpr std::size_t kHeadBytes = 4;
   constexpr std::size_t kEntryBytes = 5;
-  if (body.size() < kHeadBytes) return;
+  if (body.size() < kHeadBytes || !programs_.contains(program)) return;
+  if (program == program_ && std::ranges::equal(body, pmt_)) return;
   std::vector<MediaTrack> tracks(1);
   std::vector<Lane> lanes(1);
+  std::string left_out;
   for (std::size_t at = kHeadBytes + number_at(body, 2, 12); at + kEntryBytes <= body.size();) {
     const std::size_t length = number_at(body, at + 3, 12);
     if (at + kEntryBytes + length > body.size()) return;
@@ -127,23 +158,61 @@ void Demuxer::read_pmt(ByteView body) {
     if (length <= kMaxDescriptorBytes)
       append(track.descriptors, body.subspan(at + kEntryBytes, length));
     at += kEntryBytes + length;
-    if (tracks[0].type == 0 && std::ranges::count(kPictureTypes, track.type) > 0) {
+    if (is_known_video(track.type)) {
+      if (tracks[0].type != 0 || program != program_.value_or(program)) {
+        complain_of_choice();
+        continue;
+      }
       tracks[0] = std::move(track);
       lanes[0] = lane;
-    } else if (tracks.size() < kMaxTracks && std::ranges::count(kSoundTypes, track.type) > 0) {
+    } else if (tracks.size() < kMaxTracks && std::ranges::count(kSectionTypes, track.type) == 0) {
       tracks.push_back(std::move(track));
       lanes.push_back(lane);
+    } else {
+      left_out += fmt::format(" {:#x}", lane.pid);
     }
   }
   if (tracks[0].type == 0) {
-    tracks.clear();
-    lanes.clear();
+    if (program == program_) program_.reset();
+    without_video_.insert(program);
+    if (!program_ && std::ranges::includes(without_video_, programs_)) change_tracks({}, {});
+    return;
   }
-  if (tracks == tracks_ && std::ranges::equal(lanes, lanes_, {}, &Lane::pid, &Lane::pid)) return;
-  for (std::uint32_t track = 0; track < lanes_.size(); ++track) end_unit(track);
+  program_ = program;
+  without_video_.erase(program);
+  pmt_.assign(body.begin(), body.end());
+  change_tracks(std::move(tracks), std::move(lanes));
+  if (left_out.empty()) return;
+  complain_({"tracks", fmt::format("has tracks that are left out, since only {} go, and none of "
+                                   "tables such as SCTE-35. Their PIDs are{}",
+                                   kMaxTracks, left_out)});
+}
+
+void Demuxer::complain_of_choice() const {
+  complain_({"choice",
+             "has several programs or tracks of video: pick one with ffmpeg -i INPUT -map "
+             "0:p:PROGRAM -c copy -f mpegts -, or with -map 0:v:0 -map 0:a",
+             true});
+}
+
+// A track that keeps its PID and its codec goes on, even in the middle of a unit.
+void Demuxer::change_tracks(std::vector<MediaTrack> tracks, std::vector<Lane> lanes) {
+  bool keeps_pictures = false;
+  for (std::uint32_t old = 0; old < lanes_.size(); ++old) {
+    const auto same = std::ranges::find(lanes, lanes_[old].pid, &Lane::pid);
+    if (same != lanes.end() && tracks[same - lanes.begin()].type == tracks_.value()[old].type) {
+      *same = lanes_[old];
+      keeps_pictures = keeps_pictures || old == 0;
+    } else {
+      end_unit(old);
+    }
+  }
+  if (!keeps_pictures) {
+    pictures_.flush(found_);
+    pictures_ = PictureReader(tracks.empty() ? 0 : tracks[0].type);
+  }
   lanes_ = std::move(lanes);
-  tracks_ = tracks;
-  found_.emplace_back(std::move(tracks));
+  if (tracks != std::exchange(tracks_, tracks)) found_.emplace_back(std::move(tracks));
 }
 
 void Demuxer::read_track_packet(const Packet& packet, std::uint32_t track) {
@@ -154,8 +223,9 @@ void Demuxer::read_track_packet(const Packet& packet, std::uint32_t track) {
   if (lane.counter && ((*lane.counter + 1) & 0xf) != packet.counter &&
       (packet.flags & ts::kIsDiscontinuous) == 0) {
     ++holes_;
+    found_.emplace_back(Hole());
     // Between two units the counter also leaps where streams were joined, with nothing lost.
-    if (!packet.starts_unit) lane.is_open = false;
+    if (!packet.starts_unit) drop_unit(track);
   }
   lane.counter = packet.counter;
   lane.last_payload.assign(packet.payload.begin(), packet.payload.end());
@@ -165,15 +235,22 @@ void Demuxer::read_track_packet(const Packet& packet, std::uint32_t track) {
     lane.is_open = true;
     lane.is_key = (packet.flags & ts::kIsRandomAccess) != 0;
     lane.pes.clear();
-    lane.header_bytes = 0;
+    lane.header_bytes = lane.passed_on = 0;
   }
-  if (lane.pes.size() > kMaxUnitBytes) lane.is_open = false;
+  if (lane.is_open && lane.pes.size() > PictureReader::kMaxUnitBytes) drop_unit(track);
   if (!lane.is_open) return;
   append(lane.pes, packet.payload);
   if (lane.header_bytes == 0) read_pes_header(track);
   if (lane.header_bytes == 0) return;
   const std::size_t length = number_at(lane.pes, 4, 16);
-  if (length > 0 && lane.pes.size() >= ts::kPesStartBytes + length) end_unit(track);
+  const std::size_t size = std::max(ts::kPesStartBytes + length, lane.header_bytes);
+  if (length > 0 && lane.passed_on + lane.pes.size() > size) lane.pes.resize(size - lane.passed_on);
+  if (track == 0) {
+    pictures_.add(ByteView(lane.pes).subspan(lane.header_bytes), found_);
+    lane.passed_on += lane.pes.size() - lane.header_bytes;
+    lane.pes.resize(lane.header_bytes);
+  }
+  if (length > 0 && lane.passed_on + lane.pes.size() == size) end_unit(track);
 }
 
 void Demuxer::read_pes_header(std::uint32_t track) {
@@ -184,36 +261,43 @@ void Demuxer::read_pes_header(std::uint32_t track) {
   const bool has_dts = has_pts && (pes[7] & ts::kHasDts) != 0;
   const std::size_t timestamps = has_dts ? 2 : has_pts ? 1 : 0;
   const bool is_pes = pes[0] == 0 && pes[1] == 0 && pes[2] == 1 && (pes[6] & 0xc0) == 0x80;
-  if (!is_pes || pes[8] < timestamps * ts::kTimestampBytes || (!has_pts && !lane.pts)) {
-    lane.is_open = false;
-    return;
-  }
+  if (!is_pes || pes[8] < timestamps * ts::kTimestampBytes) return drop_unit(track);
   lane.header_bytes = ts::kPesFixedBytes + pes[8];
-  // One with no time of its own goes on from the one before.
-  if (!has_pts) {
-    lane.is_key = false;
-    return;
+  std::optional<Timestamps> times;
+  if (has_pts) {
+    const MediaTime pts = timestamp_at(pes, ts::kPesFixedBytes);
+    times = {pts, has_dts ? timestamp_at(pes, ts::kPesFixedBytes + ts::kTimestampBytes) : pts};
+    lane.times = times;
   }
-  const MediaTime pts = timestamp_at(pes, ts::kPesFixedBytes);
-  lane.pts = pts;
-  lane.dts = has_dts ? timestamp_at(pes, ts::kPesFixedBytes + ts::kTimestampBytes) : pts;
-  if (track == 0 && lane.is_key) found_.emplace_back(KeyFrameStart{pts, lane.dts});
+  if (track == 0) pictures_.begin_packet(pes[3], times);
 }
 
 void Demuxer::end_unit(std::uint32_t track) {
   Lane& lane = lanes_[track];
-  if (!std::exchange(lane.is_open, false) || lane.header_bytes == 0) return;
+  if (!lane.is_open) return;
   // A picture's length may be left open.
-  const std::size_t length = number_at(lane.pes, 4, 16);
-  const std::size_t size = length > 0 ? ts::kPesStartBytes + length : lane.pes.size();
-  if (size > lane.pes.size() || size <= lane.header_bytes) return;
-  const ByteView payload = ByteView(lane.pes).first(size).subspan(lane.header_bytes);
+  const std::size_t length = lane.header_bytes > 0 ? number_at(lane.pes, 4, 16) : 0;
+  if (lane.header_bytes == 0 || lane.passed_on + lane.pes.size() < ts::kPesStartBytes + length)
+    return drop_unit(track);
+  // Sound with no time of its own goes on from the unit before.
+  if (track > 0 && !lane.times) return drop_unit(track);
+  lane.is_open = false;
+  if (track == 0 && length > 0) pictures_.flush(found_);
+  const ByteView payload = ByteView(lane.pes).subspan(lane.header_bytes);
+  if (payload.empty() || !lane.times) return;
   found_.emplace_back(MediaUnit{.track = track,
                                 .stream_id = lane.pes[3],
-                                .pts = lane.pts.value_or(lane.dts),
-                                .dts = lane.dts,
+                                .pts = lane.times->pts,
+                                .dts = lane.times->dts,
                                 .is_key = lane.is_key,
                                 .bytes = Bytes(payload.begin(), payload.end())});
+}
+
+void Demuxer::drop_unit(std::uint32_t track) {
+  const bool was_open = std::exchange(lanes_[track].is_open, false);
+  if (track == 0 ? !pictures_.skip_hole(found_) : !was_open) return;
+  complain_({"damaged units", "has pictures or sound that are cut short or damaged", false,
+             MediaUnit{.track = track}.count()});
 }
 
 }  // namespace layercast::inline live

@@ -1,31 +1,26 @@
-// Takes MPEG-TS apart as it comes. It reads the first program, and needs to know no codec.
+// Takes MPEG-TS apart as it comes. It reads the one program that has video.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
-#include <variant>
+#include <set>
+#include <string>
+#include <utility>
 #include <vector>
 
-#include "live/media/clip.h"
+#include "live/complaint.h"
+#include "live/media/picture_reader.h"
 
 namespace layercast::inline live {
 
-// Told with the frame's first packet, since its end shows only when the next frame begins.
-struct KeyFrameStart {
-  MediaTime pts{};
-  MediaTime dts{};
-
-  bool operator==(const KeyFrameStart&) const = default;
-};
-
-// Tracks come before their units, and again when they change. There are none if the program has no
-// video. Times are the stream's own timestamps.
-using Demuxed = std::variant<std::vector<MediaTrack>, KeyFrameStart, MediaUnit>;
-
-// It takes any bytes, in pieces of any size, and holds at most one unit for each track.
+// It takes any bytes, in pieces of any size, and holds at most one unit for each track. Packets
+// may have 188, 192 or 204 bytes, and a piece may be one datagram of RTP.
 class Demuxer {
  public:
-  static constexpr std::size_t kMaxUnitBytes = 16 << 20;
+  // Complaints lack their subject, as in "has two videos".
+  explicit Demuxer(Complain complain = [](const Complaint& /*any*/) {})
+      : complain_(std::move(complain)) {}
 
   std::vector<Demuxed> push(ByteView bytes);
   // At the end of the stream.
@@ -35,6 +30,7 @@ class Demuxer {
   std::uint64_t stray_bytes() const { return stray_bytes_; }
   // How often packets were missing from a track. A unit with a hole is left out.
   std::uint64_t holes() const { return holes_; }
+  bool lacks_parameters() const { return pictures_.lacks_parameters(); }
 
  private:
   struct Packet {
@@ -51,26 +47,34 @@ class Demuxer {
     bool is_open = false;
     bool is_key = false;
     Bytes pes;
-    std::size_t header_bytes = 0;  // 0 until the header has been read.
-    std::optional<MediaTime> pts;  // Of the latest header that had one.
-    MediaTime dts{};
+    std::size_t passed_on = 0;        // Bytes of pictures, which `pes` no longer holds.
+    std::size_t header_bytes = 0;     // 0 until the header has been read.
+    std::optional<Timestamps> times;  // Of the latest header that had any.
   };
 
   void read_packet(ByteView bytes);
+  bool find_step(ByteView bytes);
   void read_table_packet(const Packet& packet, Bytes& section);
-  void read_section(Bytes& section);
+  void read_sections(Bytes& sections);
   void read_pat(ByteView body);
-  void read_pmt(ByteView body);
+  void read_pmt(std::uint16_t program, ByteView body);
+  void change_tracks(std::vector<MediaTrack> tracks, std::vector<Lane> lanes);
   void read_track_packet(const Packet& packet, std::uint32_t track);
   void read_pes_header(std::uint32_t track);
   void end_unit(std::uint32_t track);
+  void drop_unit(std::uint32_t track);
+  void complain_of_choice() const;
 
+  Complain complain_;
   Bytes unread_;
-  bool is_in_step_ = false;
-  Bytes pat_;
+  std::size_t stride_ = 0;  // From one packet to the next, or 0 if it is out of step.
+  std::size_t to_skip_ = 0;
+  std::map<std::uint16_t, Bytes> sections_{{0, {}}};  // By PID, the part that has come.
+  std::set<std::uint16_t> programs_;
+  std::set<std::uint16_t> without_video_;
+  std::optional<std::uint16_t> program_;
   Bytes pmt_;
-  std::uint16_t program_ = 0;
-  std::optional<std::uint16_t> pmt_pid_;
+  PictureReader pictures_{0};
   std::optional<std::vector<MediaTrack>> tracks_;
   std::vector<Lane> lanes_;
   std::vector<Demuxed> found_;

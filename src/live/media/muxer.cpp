@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 
 // By how much the program's clock is behind the pictures. FFmpeg holds sound back for up to 350 ms.
 constexpr MediaTime kClockLag = 400ms;
+// Sound that was further ahead of its pictures had a stray timestamp, and overlaps nothing.
+constexpr MediaTime kMostSoundAhead = 1s;
 constexpr std::uint16_t kProgram = 1;
 
 // The highest byte comes first.
@@ -55,7 +57,8 @@ MuxedClip Muxer::write(const Clip& clip) {
       // A rendition that reorders its pictures starts to decode earlier than one that does not.
       if (last) dts = std::min(pts, std::max(dts, *last + MediaTime(1)));
       end = std::max(end, pts + MediaTime(1));
-    } else if (before[unit.track] && dts <= before[unit.track]) {
+    } else if (before[unit.track] && dts <= before[unit.track] &&
+               before[unit.track] < start + kMostSoundAhead) {
       continue;
     }
     last = dts;

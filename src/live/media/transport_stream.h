@@ -3,6 +3,7 @@
 
 #include <isa-l/crc.h>
 
+#include <array>
 #include <cstdint>
 
 #include "core/base/bytes.h"
@@ -10,6 +11,8 @@
 namespace layercast::inline live::ts {
 
 inline constexpr std::size_t kPacketBytes = 188;
+// M2TS puts a time before each packet, and DVB its parity after.
+inline constexpr std::array<std::size_t, 3> kStrides{kPacketBytes, 192, 204};
 inline constexpr std::size_t kPayloadBytes = 184;
 inline constexpr std::uint8_t kSyncByte = 0x47;
 inline constexpr std::uint8_t kStuffing = 0xff;

@@ -1,14 +1,20 @@
 #include "live/net/byte_port.h"
 
 #include <fcntl.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <asio/io_context.hpp>
 #include <asio/posix/stream_descriptor.hpp>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
+#include <cstring>
 
 namespace layercast::inline live {
+
+constexpr std::size_t kLargestDatagram = 1 << 16;
 
 struct BytePort::Watch {
   asio::posix::stream_descriptor stream;
@@ -40,12 +46,43 @@ void BytePort::when_writable(Loop::Callback callback) {
 }
 
 std::optional<ByteView> BytePort::read() {
-  constexpr std::size_t kLargestDatagram = 1 << 16;
   buffer_.resize(kLargestDatagram);
   const ssize_t count = ::read(watch_->stream.native_handle(), buffer_.data(), buffer_.size());
   if (count >= 0) return ByteView(buffer_).first(count);
   if (errno != EAGAIN && errno != EINTR) throw_errno("cannot read " + name_);
   return std::nullopt;
+}
+
+void BytePort::date_arrivals() {
+  const int on = 1;
+  if (setsockopt(watch_->stream.native_handle(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on) != 0)
+    throw_errno("cannot date the packets of " + name_);
+}
+
+std::optional<Datagram> BytePort::read_datagram() {
+  buffer_.resize(kLargestDatagram);
+  iovec room{buffer_.data(), buffer_.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr message{.msg_iov = &room,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const Instant before = BootClock::now();
+  const ssize_t count = recvmsg(watch_->stream.native_handle(), &message, 0);
+  if (count < 0) {
+    if (errno != EAGAIN && errno != EINTR) throw_errno("cannot read " + name_);
+    if (errno == EAGAIN) last_empty_ = before;
+    return std::nullopt;
+  }
+  const cmsghdr* header = CMSG_FIRSTHDR(&message);
+  ensure(header != nullptr && header->cmsg_type == SCM_TIMESTAMPNS);
+  timespec stamp{};
+  std::memcpy(&stamp, CMSG_DATA(header), sizeof stamp);
+  // The stamp is of the wall clock, which may have been set since.
+  const Instant arrived(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec) -
+                        wall_clock_lead());
+  return Datagram{ByteView(buffer_).first(count),
+                  std::clamp(arrived, last_empty_, BootClock::now())};
 }
 
 std::optional<std::size_t> BytePort::write(ByteView bytes) {

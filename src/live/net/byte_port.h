@@ -8,8 +8,14 @@
 #include "cluster/net/loop.h"
 #include "core/base/bytes.h"
 #include "core/base/files.h"
+#include "os/clock.h"
 
 namespace layercast::inline live {
+
+struct Datagram {
+  ByteView bytes;
+  Instant arrived;  // By the kernel, however long it then lay in the socket.
+};
 
 class BytePort {
  public:
@@ -25,6 +31,9 @@ class BytePort {
   // Nothing if it would have to wait. Empty at the end, and for an empty datagram. The bytes last
   // until the next read.
   std::optional<ByteView> read();
+  // The same for a socket, once it has been told to date what comes.
+  void date_arrivals();
+  std::optional<Datagram> read_datagram();
   // How many it took, which may be none. Nothing if the reader has gone.
   std::optional<std::size_t> write(ByteView bytes);
 
@@ -35,6 +44,7 @@ class BytePort {
   int flags_;
   std::unique_ptr<Watch> watch_;
   Bytes buffer_;
+  Instant last_empty_;
 };
 
 }  // namespace layercast::inline live

@@ -20,12 +20,13 @@ LiveReceiver::LiveReceiver(Loop& loop, const LiveSession& session, std::size_t s
         read();
         complain_of_silence();
       })) {
+  port_.date_arrivals();
   listen();
 }
 
 void LiveReceiver::finish() {
   beat_.reset();
-  hand_on(playout_.advance(BootClock::now(), /*is_last=*/true));
+  hand_on(playout_.advance(BootClock::now(), Instant::max()));
 }
 
 void LiveReceiver::listen() {
@@ -39,17 +40,19 @@ void LiveReceiver::listen() {
 // All that has come counts before a deadline does, but a flood must not keep the loop for itself.
 void LiveReceiver::read() {
   constexpr int kMostAtOnce = 256;
+  Instant heard_until;
   for (int count = 0; count < kMostAtOnce; ++count) {
-    const std::optional<ByteView> datagram = port_.read();
+    heard_until = BootClock::now();
+    const std::optional<Datagram> datagram = port_.read_datagram();
     if (!datagram) break;
-    const Instant now = BootClock::now();
-    const std::uint64_t verified = playout_.verified();
-    playout_.hear(*datagram, now);
-    if (playout_.verified() == verified) continue;
+    heard_until = datagram->arrived;
+    const std::uint64_t trusted = playout_.trusted();
+    playout_.hear(datagram->bytes, datagram->arrived, BootClock::now);
+    if (playout_.trusted() == trusted) continue;
     counts_at_last_used_ = playout_.counts();
-    last_used_ = now;
+    last_used_ = BootClock::now();
   }
-  hand_on(playout_.advance(BootClock::now()));
+  hand_on(playout_.advance(BootClock::now(), heard_until));
 }
 
 void LiveReceiver::hand_on(PlayoutNews news) const {
@@ -64,7 +67,7 @@ void LiveReceiver::complain_of_silence() const {
   const char* cause =
       others(playout_.counts()) > others(counts_at_last_used_)
           ? "Other packets do, so the sender may have begun a new session: get its file again"
-      : playout_.verified() > 0
+      : playout_.trusted() > 0
           ? "The sender has ended, or the signal is lost. Only --timeout or Ctrl-C ends the wait"
           : "If the sender is on air, name the interface with --interface, and check its ttl. A "
             "network without multicast needs a unicast address in its --to";

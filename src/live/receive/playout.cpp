@@ -15,14 +15,13 @@ Playout::Playout(const LiveSession& session, std::size_t stream, Instant now)
       has_renditions_(session.announcement.streams[stream].renditions),
       listening_since_(now) {}
 
-void Playout::hear(ByteView datagram, Instant now) {
+void Playout::hear(ByteView datagram, Instant arrived, const std::function<Instant()>& clock) {
   std::vector<DecodedLayer> layers = decoder_.receive(datagram);
   const std::optional<HeardPacket>& packet = decoder_.last_heard();
   if (!packet) return;
-  if (packet->is_verified) {
-    ++verified_;
+  if (packet->is_verified)
     newest_verified_ = std::max(newest_verified_, std::optional(packet->segment));
-  }
+  if (is_trusted(*packet)) ++trusted_;
   const std::uint32_t slot = first_slot_in(packet->phase, timeline_.slots());
   if (slot >= timeline_.slots() || packet->segment <= last_closed_) return;
   const PacketHeader header = parse_header(datagram).value();
@@ -33,12 +32,15 @@ void Playout::hear(ByteView datagram, Instant now) {
   }
 
   Held& held =
-      held_.try_emplace(packet->segment, Held{now, {.segment = packet->segment}}).first->second;
+      held_.try_emplace(packet->segment, Held{arrived, {.segment = packet->segment}}).first->second;
   if (const auto earlier = unvouched_.extract(packet->segment)) held.tally = earlier.mapped();
   held.tally.add(header);
   if (is_trusted(*packet))
-    held.start = std::min(held.start, now - timeline_.start_of_slot(timeline_.run_slot({0, slot})));
-  if (layers.empty() || held.is_played || now > held.start + timeline_.deadline(0) + kGrace) return;
+    held.start =
+        std::min(held.start, arrived - timeline_.start_of_slot(timeline_.run_slot({0, slot})));
+  if (layers.empty() || held.is_played) return;
+  const Instant now = clock();
+  if (now > held.start + timeline_.deadline(0) + kGrace) return;
   held.report.rendition = layers.back().layer;
   held.report.decoded = now - held.start;
   held.is_best = layers.back().layer == layers.back().layers;
@@ -54,9 +56,9 @@ bool Playout::is_trusted(const HeardPacket& packet) const {
                                 packet.segment <= std::uint64_t{*newest_verified_} + window_);
 }
 
-PlayoutNews Playout::advance(Instant now, bool is_last) {
+PlayoutNews Playout::advance(Instant now, Instant heard_until) {
   PlayoutNews news;
-  while (!held_.empty() && (is_last || is_over(held_.begin()->first, held_.begin()->second, now)))
+  while (!held_.empty() && is_over(held_.begin()->first, held_.begin()->second, heard_until))
     close_first(now, news);
   for (auto& [segment, held] : held_) {
     if (held.is_played) continue;

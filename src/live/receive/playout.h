@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -60,13 +61,14 @@ class Playout {
   // `stream` counts from 0.
   Playout(const LiveSession& session, std::size_t stream, Instant now);
 
-  void hear(ByteView datagram, Instant now);
-  // What has become due. With `is_last`, all that it holds.
-  PlayoutNews advance(Instant now, bool is_last = false);
+  // Its arrival tells when its segment began, and the clock when a layer has been decoded.
+  void hear(ByteView datagram, Instant arrived, const std::function<Instant()>& clock);
+  // What has become due, once all that came before `heard_until` has been heard.
+  PlayoutNews advance(Instant now, Instant heard_until);
 
   const PacketCounts& counts() const { return decoder_.counts(); }
-  // The packets that a signature vouched for.
-  std::uint64_t verified() const { return verified_; }
+  // The packets that a signature vouched for, or that go on from a layer for which one did.
+  std::uint64_t trusted() const { return trusted_; }
 
  private:
   struct Held {
@@ -98,7 +100,7 @@ class Playout {
   std::map<std::uint32_t, Held> held_;
   // What came for segments that nothing has vouched for yet.
   std::map<std::uint32_t, PacketTally> unvouched_;
-  std::uint64_t verified_ = 0;
+  std::uint64_t trusted_ = 0;
   std::optional<std::uint32_t> newest_verified_;
   std::optional<std::uint32_t> last_closed_;
   std::optional<std::uint32_t> last_played_;

@@ -9,6 +9,27 @@ namespace layercast::inline live {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+// Some muxers write no DTS. The n-th picture is then decoded a fixed time before the n-th is shown,
+// which is the least that decodes none too late.
+void mend_decoding_times(Clip& gop) {
+  std::vector<MediaUnit*> pictures;
+  std::vector<MediaTime> shown;
+  for (MediaUnit& unit : gop.units) {
+    if (unit.is_picture()) shown.push_back(pictures.emplace_back(&unit)->pts);
+  }
+  if (std::ranges::is_sorted(pictures, {}, &MediaUnit::dts)) return;
+  std::ranges::sort(shown);
+  MediaTime delay{};
+  for (std::size_t index = 0; index < shown.size(); ++index)
+    delay = std::max(delay, shown[index] - pictures[index]->pts);
+  for (std::size_t index = 0; index < shown.size(); ++index)
+    pictures[index]->dts = shown[index] - delay;
+}
+
+}  // namespace
+
 // By default the GOPs of x265 and MPEG-2 are open. Without the last option, the former forces no
 // key frame within 25 pictures of another, and the latter refuses to close them. Without the
 // 0.0001, rounding puts some key frames a picture late, which delays the segments after them.
@@ -24,6 +45,9 @@ Cutter::Cutter(std::string name, MediaTime segment, Complain complain)
       segment_(segment),
       longest_gop_(segment * 3 / 2),
       complain_(std::move(complain)),
+      demuxer_([this](const Complaint& its) {
+        this->complain(its.topic.c_str(), its.text, its.is_lasting, its.left_out);
+      }),
       last_step_(segment) {}
 
 std::vector<Clip> Cutter::push(ByteView bytes) {
@@ -52,47 +76,49 @@ void Cutter::take(std::vector<Demuxed> found) {
   for (Demuxed& item : found) {
     if (auto* tracks = std::get_if<std::vector<MediaTrack>>(&item)) take_tracks(std::move(*tracks));
     if (const auto* key = std::get_if<KeyFrameStart>(&item)) take_key_frame(*key);
+    if (std::holds_alternative<Hole>(item)) has_hole_ = true;
     if (auto* unit = std::get_if<MediaUnit>(&item)) take_unit(std::move(*unit));
   }
 }
 
 void Cutter::take_tracks(std::vector<MediaTrack> tracks) {
-  close();
+  if (tracks.empty() || (open_ && open_->tracks[0].type != tracks[0].type)) close();
   if (tracks.empty())
     complain("video", "has no video in H.264, H.265 or MPEG-2: give ffmpeg -c:v libx264", true);
+  if (open_) places_ = open_->take_tracks(tracks);
   tracks_ = std::move(tracks);
 }
 
 void Cutter::take_key_frame(const KeyFrameStart& key) {
-  follow_time(key.dts);
+  if (is_leap(key.dts) || time_between(last_dts_.value_or(key.dts), key.dts) < 0s) break_off();
   close(key.pts);
-  without_key_since_ = key.dts;
-  open_ = Clip{.start = key.pts, .tracks = tracks_.value()};
+  last_dts_ = without_key_since_ = key.dts;
+  has_hole_ = false;
+  open_ = Clip{.start = key.pts};
+  places_ = open_->take_tracks(tracks_.value());
   open_bytes_ = 0;
 }
 
 void Cutter::take_unit(MediaUnit unit) {
-  if (unit.is_picture()) {
-    follow_time(unit.dts);
-    if (time_between(without_key_since_, unit.dts) >= longest_gop_) {
-      without_key_since_ = unit.dts;
-      open_.reset();
-      complain("key frames",
-               fmt::format("has no key frame for {} ms, but each segment of {} ms must begin with "
-                           "one: give ffmpeg {}, or set segment_ms to the encoder's interval",
-                           longest_gop_ / 1ms, segment_ / 1ms,
-                           key_frame_options(segment_, tracks_.value().front())),
-               true);
-    }
+  if (unit.is_picture()) follow_time(unit.dts);
+  if (!open_) {
+    return complain("between key frames",
+                    "began or broke off between two key frames, and cannot play until the next",
+                    false, unit.count());
   }
-  if (!open_) return;
+  if (places_[unit.track] == kMaxTracks) {
+    return complain("tracks", "changes its tracks, and the new ones begin at the next key frame",
+                    false, unit.count());
+  }
+  unit.track = places_[unit.track];
   open_bytes_ += sizeof unit + unit.bytes.size();
   if (open_bytes_ > kMaxGopBytes) {
-    open_.reset();
+    open_->units.push_back(std::move(unit));
     complain("size",
              fmt::format("has over {} MiB between two key frames: lower its bitrate",
                          kMaxGopBytes >> 20),
-             true);
+             true, open_->count());
+    open_.reset();
     return;
   }
   unit.pts = time_between(open_->start, unit.pts);
@@ -104,34 +130,76 @@ void Cutter::take_unit(MediaUnit unit) {
                  key_frame_options(segment_, open_->tracks.front()),
              false);
   }
-  open_->units.push_back(std::move(unit));
+  const auto last =
+      std::ranges::find_if(open_->units.rbegin(), open_->units.rend(), &MediaUnit::is_picture);
+  if (unit.is_picture() && last != open_->units.rend() && last->pts == unit.pts) {
+    last->bytes.insert(last->bytes.end(), unit.bytes.begin(), unit.bytes.end());
+  } else {
+    open_->units.push_back(std::move(unit));
+  }
 }
 
-// A leap is another run of the encoder, whose pictures do not belong to the open GOP. Or pictures
-// paused, and receivers close that gap, so its sound would be played over the pictures after it.
+// Pictures with no DTS go back and forth within their GOP, so that is no leap.
+bool Cutter::is_leap(MediaTime dts) const {
+  return !last_dts_ || time_between(*last_dts_, dts) > longest_gop_ ||
+         time_between(without_key_since_, dts) < -longest_gop_;
+}
+
 void Cutter::follow_time(MediaTime dts) {
-  const MediaTime step = time_between(last_dts_.value_or(dts), dts);
-  if (!last_dts_ || step < 0s || step > longest_gop_) {
-    const std::size_t before = closed_.size();
-    close();
-    if (closed_.size() > before) {
-      Clip& gop = closed_.back();
-      std::erase_if(gop.units, [&](const MediaUnit& unit) {
-        return !unit.is_picture() && unit.pts >= gop.length;
-      });
-    }
-    without_key_since_ = dts;
-  } else if (step > 0s) {
+  const MediaTime without_key = time_between(without_key_since_, dts);
+  const bool has_lost_its_key = has_hole_ && without_key >= segment_;
+  const bool breaks_off = is_leap(dts) || has_lost_its_key;
+  if (breaks_off || without_key >= longest_gop_) {
+    breaks_off ? break_off() : miss_key_frame();
+    last_dts_ = without_key_since_ = dts;
+    has_hole_ = false;
+  } else if (const MediaTime step = time_between(last_dts_.value_or(dts), dts); step > 0s) {
     last_step_ = step;
+    last_dts_ = dts;
   }
-  last_dts_ = dts;
+}
+
+// The encoder began again or paused, or pictures were lost. Receivers close that gap, so sound from
+// beyond it would be played over other pictures.
+void Cutter::break_off() {
+  constexpr MediaTime kMostSoundBehind = 3s;
+  const std::size_t before = closed_.size();
+  close();
+  if (closed_.size() == before) return;
+  Clip& gop = closed_.back();
+  const std::size_t erased = std::erase_if(gop.units, [&](const MediaUnit& unit) {
+    return !unit.is_picture() && (unit.pts >= gop.length || unit.pts < -kMostSoundBehind);
+  });
+  if (erased > 0)
+    complain("gaps", "has sound in a gap between its pictures", false, {.sound = erased});
+}
+
+void Cutter::miss_key_frame() {
+  const UnitCount left_out = open_ ? open_->count() : UnitCount();
+  open_.reset();
+  if (demuxer_.lacks_parameters()) {
+    return complain("parameter sets",
+                    "has key frames, but no parameter sets (SPS and PPS) have come: start `send` "
+                    "before the encoder, or let that repeat them",
+                    true, left_out);
+  }
+  complain("key frames",
+           fmt::format("has no key frame for {} ms, but each segment of {} ms must begin with "
+                       "one: give ffmpeg {}, or set segment_ms to the encoder's interval",
+                       longest_gop_ / 1ms, segment_ / 1ms,
+                       key_frame_options(segment_, tracks_.value().front())),
+           true, left_out);
 }
 
 void Cutter::close(std::optional<MediaTime> next) {
   std::optional<Clip> gop = std::exchange(open_, std::nullopt);
   if (!gop) return;
   const auto first = std::ranges::find_if(gop->units, &MediaUnit::is_picture);
-  if (first == gop->units.end() || !first->is_key) return;  // The key frame had a hole.
+  if (first == gop->units.end() || !first->is_key) {
+    return complain("damaged key frames", "lacks a part of a key frame, so its GOP cannot play",
+                    false, gop->count());
+  }
+  mend_decoding_times(*gop);
 
   std::int64_t pictures = 0;
   MediaTime last_shown{};
@@ -149,8 +217,9 @@ void Cutter::close(std::optional<MediaTime> next) {
   has_broken_off_ = !next;
 }
 
-void Cutter::complain(const char* topic, const std::string& text, bool is_lasting) {
-  complain_({name_ + " " + topic, name_ + " " + text, is_lasting});
+void Cutter::complain(const char* topic, const std::string& text, bool is_lasting,
+                      UnitCount left_out) {
+  complain_({name_ + ", " + topic, name_ + " " + text, is_lasting, left_out});
 }
 
 }  // namespace layercast::inline live

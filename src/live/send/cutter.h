@@ -14,13 +14,16 @@ namespace layercast::inline live {
 std::string key_frame_options(MediaTime segment, const MediaTrack& pictures);
 
 // Gives each group of pictures (GOP) with the sound that came meanwhile, as soon as the next key
-// frame begins. It takes any bytes, and holds at most one GOP.
+// frame begins. It takes any bytes, and holds at most one GOP. Each unit of the input is in a GOP,
+// or is counted in a complaint.
 class Cutter {
  public:
   static constexpr std::size_t kMaxGopBytes = 64 << 20;
 
   // Complaints call the input by `name`.
   Cutter(std::string name, MediaTime segment, Complain complain);
+  Cutter(const Cutter&) = delete;
+  Cutter& operator=(const Cutter&) = delete;
 
   std::vector<Clip> push(ByteView bytes);
   // At the end of the stream, or of a part of it. It goes on at the next key frame.
@@ -34,9 +37,13 @@ class Cutter {
   void take_key_frame(const KeyFrameStart& key);
   void take_unit(MediaUnit unit);
   void follow_time(MediaTime dts);
+  bool is_leap(MediaTime dts) const;
+  void break_off();
+  void miss_key_frame();
   // Without the next key frame's time, the GOP ends one picture after its last.
   void close(std::optional<MediaTime> next = std::nullopt);
-  void complain(const char* topic, const std::string& text, bool is_lasting);
+  void complain(const char* topic, const std::string& text, bool is_lasting,
+                UnitCount left_out = {});
 
   std::string name_;
   MediaTime segment_;
@@ -45,9 +52,11 @@ class Cutter {
   Demuxer demuxer_;
   std::optional<std::vector<MediaTrack>> tracks_;
   std::optional<Clip> open_;
+  std::vector<std::uint32_t> places_;  // Of the tracks, among those of the open GOP.
   std::size_t open_bytes_ = 0;
-  std::optional<MediaTime> last_dts_;
-  MediaTime last_step_;  // Between two pictures.
+  bool has_hole_ = false;              // After `without_key_since_`.
+  std::optional<MediaTime> last_dts_;  // The highest since the latest key frame or leap.
+  MediaTime last_step_;                // Between two pictures.
   bool has_broken_off_ = false;
   MediaTime without_key_since_{};
   std::vector<Clip> closed_;

@@ -6,6 +6,10 @@
 #include <numeric>
 #include <set>
 #include <stdexcept>
+#include <utility>
+
+#include "core/api/plan_state.h"
+#include "core/planner/run/planner_memory.h"
 
 namespace layercast::inline live {
 namespace {
@@ -47,11 +51,13 @@ void remember(std::vector<RenditionSizes>& list, const RenditionSizes& sizes) {
 
 }  // namespace
 
-Fitter::Fitter(const BroadcastPlan& plan, std::uint32_t segments, const SecretKey& key)
-    : strict_(plan, key), lenient_(plan, key, Oversize::kShed) {
+Fitter::Fitter(std::shared_ptr<const BroadcastPlan::State> plan, const SecretKey& key)
+    : plan_(std::move(plan)),
+      strict_(BroadcastPlan(plan_), key),
+      lenient_(BroadcastPlan(plan_), key, Oversize::kShed) {
   std::set<RenditionSizes> distinct;
-  for (std::uint32_t segment = 0; segment < segments; ++segment)
-    distinct.insert(plan.layer_bytes(segment));
+  for (std::uint32_t segment = 0; segment < plan_->planner.scenario().segments; ++segment)
+    distinct.insert(BroadcastPlan(plan_).layer_bytes(segment));
   foreseen_.assign(distinct.begin(), distinct.end());
   std::ranges::stable_sort(foreseen_, {}, [](const RenditionSizes& sizes) {
     return std::accumulate(sizes.begin(), sizes.end(), std::uint64_t{0});
@@ -63,12 +69,21 @@ FittedSegment Fitter::fit(std::uint32_t segment, std::vector<Bytes> renditions) 
                                                renditions.begin());
   for (std::size_t kept = renditions.size(); kept > lowest; --kept) {
     if (std::optional<SentSegment> sent = within_promises(segment, renditions))
-      return {*std::move(sent), kept};
+      return {*std::move(sent), plan_->assessment.feasible};
     if (kept > lowest + 1) renditions[kept - 1].clear();
   }
-  const RenditionSizes cover = rounded(sizes_of(renditions));
-  return {lenient_.encode_unsigned(segment, padded(std::move(renditions), cover)), lowest + 1,
-          false};
+  SentSegment sent =
+      lenient_.encode_unsigned(segment, padded(renditions, rounded(sizes_of(renditions))));
+  if (sent.packets.empty()) sent = lenient_.encode_unsigned(segment, renditions);
+  return {std::move(sent), false};
+}
+
+// The encoder also takes a foreseen peak that the run sheds, and with the best effort any size.
+bool Fitter::keeps_promises_in(const RenditionSizes& cover) {
+  const auto certify = [&] { return plan_->planner.memory().keeps_promises_in(cover); };
+  if (std::ranges::count(foreseen_, cover) == 0) return certify();
+  if (!is_foreseen_certified_.contains(cover)) is_foreseen_certified_[cover] = certify();
+  return is_foreseen_certified_[cover];
 }
 
 std::optional<SentSegment> Fitter::within_promises(std::uint32_t segment,
@@ -80,8 +95,13 @@ std::optional<SentSegment> Fitter::within_promises(std::uint32_t segment,
     if (!is_known && std::ranges::any_of(refused_, rules_it_out)) continue;
     try {
       SentSegment sent = strict_.encode_unsigned(segment, padded(renditions, cover));
-      if (!is_foreseen) remember(certified_, cover);
-      return sent;
+      // Where the user has insisted on a plan that keeps no promise, there is none to make room
+      // for.
+      if (plan_->assessment.feasible ? keeps_promises_in(cover) : !sent.packets.empty()) {
+        if (!is_foreseen) remember(certified_, cover);
+        return sent;
+      }
+      remember(refused_, cover);
     } catch (const BudgetTooSmall&) {
       remember(refused_, cover);
     } catch (const std::invalid_argument&) {  // A rendition has too many packets.

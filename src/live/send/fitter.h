@@ -5,6 +5,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -17,33 +19,34 @@ using RenditionSizes = std::vector<std::uint32_t>;
 
 struct FittedSegment {
   SentSegment sent;  // Its packets have yet to be signed.
-  // Renditions from this index on were dropped, to make room for the lower ones.
-  std::size_t first_dropped = 0;
-  // False if even the lowest alone is too large for its promise. It then has all the slots.
+  // Whether the renditions that are sent have a certificate, in the plan that they follow.
   bool keeps_promises = true;
 };
 
 class Fitter {
  public:
-  // The scenario foresees the sizes of so many `segments`.
-  Fitter(const BroadcastPlan& plan, std::uint32_t segments, const SecretKey& key);
+  Fitter(std::shared_ptr<const BroadcastPlan::State> plan, const SecretKey& key);
 
   const PacketEncoder& encoder() const { return strict_; }
   // The scenario's largest segment.
   const RenditionSizes& planned_sizes() const { return foreseen_.back(); }
 
-  // A rendition may be empty, but not all. Receivers get each with zeros after it.
+  // A rendition may be empty, but not all. Receivers get each with zeros after it. Renditions
+  // go from the top until the rest keep their promises, and the lowest alone gets all the slots.
   FittedSegment fit(std::uint32_t segment, std::vector<Bytes> renditions);
 
  private:
   std::optional<SentSegment> within_promises(std::uint32_t segment,
                                              const std::vector<Bytes>& renditions);
+  bool keeps_promises_in(const RenditionSizes& cover);
   // The sizes to pad to, the most promising first.
   std::vector<RenditionSizes> covers_of(const RenditionSizes& sizes) const;
 
+  std::shared_ptr<const BroadcastPlan::State> plan_;
   PacketEncoder strict_;
   PacketEncoder lenient_;
   std::vector<RenditionSizes> foreseen_;  // By rising sum.
+  std::map<RenditionSizes, bool> is_foreseen_certified_;
   // The latest of the other sizes that were tried.
   std::vector<RenditionSizes> certified_;
   std::vector<RenditionSizes> refused_;

@@ -24,6 +24,15 @@ MediaTime distance_between(MediaTime one, MediaTime other) {
   return std::chrono::abs(time_between(one, other));
 }
 
+// Encoders of one picture agree on when it is shown, or, as FFmpeg's do, on when it is decoded.
+MediaTime distance_between(const Clip& one, const Clip& other) {
+  const auto decoded = [](const Clip& gop) {
+    return gop.start + std::ranges::find_if(gop.units, &MediaUnit::is_picture)->dts;
+  };
+  return std::min(distance_between(one.start, other.start),
+                  distance_between(decoded(one), decoded(other)));
+}
+
 }  // namespace
 
 MediaTime Gatherer::Feed::length() const {
@@ -40,12 +49,13 @@ std::size_t Gatherer::Feed::memory() const {
   return bytes;
 }
 
-Gatherer::Gatherer(std::size_t renditions, MediaTime segment, Complain complain)
+Gatherer::Gatherer(std::size_t renditions, MediaTime segment, Complain complain, bool is_live)
     : segment_(segment),
       most_shift_(std::min<MediaTime>(segment * 9 / 20, 100ms)),
       most_credit_(std::min<MediaTime>(segment / 3, 100ms)),
       credit_(most_credit_),
       complain_(std::move(complain)),
+      is_live_(is_live),
       feeds_(renditions) {}
 
 void Gatherer::hear(std::size_t rendition, Instant now) {
@@ -64,10 +74,22 @@ void Gatherer::add(std::size_t rendition, Clip gop, Instant now) {
   if (rendition < last_leader_ || lag <= kMostLagToReturn) feed.is_stopped = false;
   const MediaTime behind = time_between(gop.start, last_end_);
   const bool went_without_it = feed.misses > 0 && behind > most_shift_ && behind < kMostApart;
-  if (went_without_it) return;
+  if (went_without_it) return drop(rendition, gop);
   feed.gops.push_back({std::move(gop), now});
-  while (feed.length() > 4 * segment_ + kMostApart || feed.memory() > 2 * Cutter::kMaxGopBytes)
+  const Instant stale = now - std::chrono::ceil<Duration>(4 * segment_ + kMostApart);
+  while (is_live_ && !feed.gops.empty() &&
+         (feed.gops.front().came < stale || feed.memory() > 2 * Cutter::kMaxGopBytes)) {
+    drop(rendition, feed.gops.front());
     feed.gops.pop_front();
+  }
+}
+
+void Gatherer::drop(std::size_t rendition, const Clip& gop) const {
+  complain_({fmt::format("rendition {}, out of step", rendition + 1),
+             fmt::format("rendition {} has pictures that came too late for their segment, or that "
+                         "begin or end elsewhere than the others",
+                         rendition + 1),
+             false, gop.count()});
 }
 
 void Gatherer::break_off(std::size_t rendition) { feeds_[rendition].has_broken_off = true; }
@@ -86,22 +108,43 @@ bool Gatherer::is_finished() const {
                              [](const Feed& feed) { return feed.has_ended && feed.gops.empty(); });
 }
 
+// The lowest with a whole segment, unless it has a gap that a higher one fills.
+std::optional<std::size_t> Gatherer::next_leader() const {
+  std::optional<std::size_t> leader;
+  for (std::size_t rendition = 0; rendition < feeds_.size(); ++rendition) {
+    const std::optional<Span> span = whole_segment_in(feeds_[rendition]);
+    if (!span) continue;
+    const std::deque<Gop>& gops = feeds_[rendition].gops;
+    const bool goes_on = distance_between(gops.front().start, last_end_) <= most_shift_;
+    if (!leader || (goes_on && has_passed(feeds_[*leader], gops[span->end - 1].end())))
+      leader = rendition;
+  }
+  return leader;
+}
+
+bool Gatherer::has_passed(const Feed& feed, MediaTime end) const {
+  if (feed.gops.empty()) return false;
+  const MediaTime ahead = time_between(end, feed.gops.front().start);
+  return ahead >= -most_shift_ && ahead < kMostApart;
+}
+
 std::optional<RenditionClips> Gatherer::take(Instant now) {
-  std::size_t leader = 0;
-  while (leader < feeds_.size() && !whole_segment_in(feeds_[leader])) ++leader;
-  if (leader == feeds_.size()) return std::nullopt;
+  const std::optional<std::size_t> found = next_leader();
+  if (!found) return std::nullopt;
+  const std::size_t leader = *found;
 
   const Span led = whole_segment_in(feeds_[leader]).value();
   const Instant since = feeds_[leader].gops[led.end - 1].came;
   const MediaTrack pictures = feeds_[leader].gops[led.first].tracks.front();
   const MediaTime start = feeds_[leader].gops[led.first].start;
   const MediaTime end = feeds_[leader].gops[led.end - 1].end();
-  const MediaTime picture = picture_time_of(feeds_[leader].gops[led.first]);
   std::vector<std::optional<Span>> spans;
   for (const Feed& feed : feeds_) {
     const std::size_t rendition = spans.size();
-    if (spans.emplace_back(rendition == leader ? led : match(feed, start, end, picture))) continue;
-    if (!is_running(feed, feeds_[leader], since)) continue;
+    if (spans.emplace_back(rendition == leader ? led
+                                               : match(feed, feeds_[leader].gops[led.first], end)))
+      continue;
+    if (!is_running(feed, feeds_[leader], since) || has_passed(feed, end)) continue;
     const bool is_patient = now < since + kPatience;
     if (rendition < leader ? is_patient || may_yet_lead(feed, now)
                            : is_patient && may_yet_join(feed, start, end)) {
@@ -112,7 +155,7 @@ std::optional<RenditionClips> Gatherer::take(Instant now) {
   RenditionClips clips(feeds_.size());
   for (std::size_t rendition = 0; rendition < feeds_.size(); ++rendition) {
     if (const std::optional<Span> span = spans[rendition]) {
-      clips[rendition] = cut_out(feeds_[rendition], *span);
+      clips[rendition] = cut_out(rendition, *span);
     } else {
       leave_out(rendition, end, pictures);
     }
@@ -140,16 +183,16 @@ std::optional<Gatherer::Span> Gatherer::whole_segment_in(const Feed& feed) const
   return std::nullopt;
 }
 
-std::optional<Gatherer::Span> Gatherer::match(const Feed& feed, MediaTime start, MediaTime end,
-                                              MediaTime picture) const {
+std::optional<Gatherer::Span> Gatherer::match(const Feed& feed, const Clip& first_led,
+                                              MediaTime end) const {
   const auto first = std::ranges::min_element(
-      feed.gops, {}, [&](const Clip& gop) { return distance_between(gop.start, start); });
-  if (first == feed.gops.end() || distance_between(first->start, start) > most_shift_)
+      feed.gops, {}, [&](const Clip& gop) { return distance_between(gop, first_led); });
+  if (first == feed.gops.end() || distance_between(*first, first_led) > most_shift_)
     return std::nullopt;
   std::optional<Span> best;
   // Its end is shifted as its start is. A key frame over a picture from there is a change of scene.
-  const MediaTime own_end = end + time_between(start, first->start);
-  MediaTime nearest = std::max(picture, picture_time_of(*first));
+  const MediaTime own_end = end + time_between(first_led.start, first->start);
+  MediaTime nearest = std::max(picture_time_of(first_led), picture_time_of(*first));
   const auto from = static_cast<std::size_t>(first - feed.gops.begin());
   for (std::size_t last = from; last < feed.gops.size(); ++last) {
     if (last > from && !feed.gops[last - 1].leads_to(feed.gops[last])) break;
@@ -183,7 +226,9 @@ bool Gatherer::may_yet_join(const Feed& feed, MediaTime start, MediaTime end) co
   });
 }
 
-Clip Gatherer::cut_out(Feed& feed, Span span) {
+Clip Gatherer::cut_out(std::size_t rendition, Span span) {
+  Feed& feed = feeds_[rendition];
+  for (std::size_t index = 0; index < span.first; ++index) drop(rendition, feed.gops[index]);
   Clip clip = std::move(feed.gops[span.first]);
   for (std::size_t index = span.first + 1; index < span.end; ++index)
     clip.append(std::move(feed.gops[index]));
@@ -194,8 +239,11 @@ Clip Gatherer::cut_out(Feed& feed, Span span) {
 
 void Gatherer::leave_out(std::size_t rendition, MediaTime end, const MediaTrack& pictures) {
   Feed& feed = feeds_[rendition];
-  std::erase_if(feed.gops,
-                [&](const Clip& gop) { return time_between(gop.start, end) > most_shift_; });
+  const auto is_past = [&](const Clip& gop) { return time_between(gop.start, end) > most_shift_; };
+  for (const Clip& gop : feed.gops) {
+    if (is_past(gop)) drop(rendition, gop);
+  }
+  std::erase_if(feed.gops, is_past);
   feed.is_stopped = true;
   // One miss is usual where inputs are joined at different times.
   if (++feed.misses < 2) return;
@@ -221,12 +269,13 @@ void Gatherer::make_alike(RenditionClips& clips, std::size_t leader) {
   for (std::size_t rendition = 0; rendition < clips.size(); ++rendition) {
     std::optional<Clip>& clip = clips[rendition];
     if (!clip || clip->tracks.front().type == leading.tracks.front().type) continue;
-    clip.reset();
     complain_({fmt::format("rendition {} codec", rendition + 1),
                fmt::format("rendition {} has another codec than rendition {}, and players cannot "
                            "change between codecs: give each the same -c:v",
                            rendition + 1, leader + 1),
-               true});
+               true,
+               {.pictures = clip->count().pictures}});
+    clip.reset();
   }
 }
 

@@ -25,11 +25,12 @@ class Gatherer {
   static constexpr Duration kPatience = std::chrono::seconds(3);
   // One that was left out is awaited again only if it is no further behind than this.
   static constexpr Duration kMostLagToReturn = std::chrono::milliseconds(2500);
-  // One that gives no byte for so long, while the leader does, has stopped. A wait of this length
-  // makes the pacer skip nothing.
+  // One that gives no byte for so long, while the leader does, has stopped.
   static constexpr Duration kLongestSilence = std::chrono::milliseconds(250);
 
-  Gatherer(std::size_t renditions, MediaTime segment, Complain complain);
+  // Files wait for their turn, so none of their GOPs grows stale. Each GOP that goes into no
+  // segment is counted in a complaint.
+  Gatherer(std::size_t renditions, MediaTime segment, Complain complain, bool is_live = true);
 
   // Renditions count from 0 here. This one's encoder has given some bytes.
   void hear(std::size_t rendition, Instant now);
@@ -41,6 +42,9 @@ class Gatherer {
 
   // Ask again as time passes, since it gives up on a rendition that does not come.
   std::optional<RenditionClips> take(Instant now);
+  // Who led the latest segment, and when its part was whole.
+  std::size_t last_leader() const { return last_leader_; }
+  Instant last_whole() const { return last_whole_; }
 
   // False once it holds enough of that one for the next segment. A file need not be read further.
   bool wants(std::size_t rendition) const;
@@ -71,15 +75,18 @@ class Gatherer {
     std::size_t end = 0;
   };
 
+  std::optional<std::size_t> next_leader() const;
+  // Whether all that it holds comes after that time.
+  bool has_passed(const Feed& feed, MediaTime end) const;
   std::optional<Span> whole_segment_in(const Feed& feed) const;
-  // For a leader with these times, and this time between two pictures.
-  std::optional<Span> match(const Feed& feed, MediaTime start, MediaTime end,
-                            MediaTime picture) const;
+  // For a leader that begins with this GOP.
+  std::optional<Span> match(const Feed& feed, const Clip& first_led, MediaTime end) const;
   // The leader's segment has been whole `since` then.
   static bool is_running(const Feed& feed, const Feed& leader, Instant since);
   bool may_yet_lead(const Feed& feed, Instant now) const;
   bool may_yet_join(const Feed& feed, MediaTime start, MediaTime end) const;
-  static Clip cut_out(Feed& feed, Span span);
+  Clip cut_out(std::size_t rendition, Span span);
+  void drop(std::size_t rendition, const Clip& gop) const;
   void leave_out(std::size_t rendition, MediaTime end, const MediaTrack& pictures);
   void make_alike(RenditionClips& clips, std::size_t leader);
   void count_length(MediaTime length, const MediaTrack& pictures);
@@ -91,6 +98,7 @@ class Gatherer {
   MediaTime most_credit_;
   MediaTime credit_;
   Complain complain_;
+  bool is_live_;
   std::vector<Feed> feeds_;
   // Of the latest segment.
   std::size_t last_leader_ = 0;

@@ -25,6 +25,18 @@ std::optional<SegmentStart> start_of(const std::optional<UsedSegment>& last) {
   return SegmentStart{last->segment, BootClock::now() - ago};
 }
 
+// All renditions have the same sound, so that is lost only with the last of them.
+UnitCount left_out_of(const RenditionClips& clips, const std::vector<bool>& is_sent) {
+  UnitCount left_out;
+  for (std::size_t index = 0; index < clips.size(); ++index) {
+    const std::optional<Clip>& clip = clips[index];
+    if (!clip || is_sent[index]) continue;
+    left_out.pictures += clip->count().pictures;
+    if (std::count(is_sent.begin(), is_sent.end(), true) == 0) left_out.sound = clip->count().sound;
+  }
+  return left_out;
+}
+
 }  // namespace
 
 LiveSender::LiveSender(Loop& loop, Parts parts)
@@ -32,8 +44,9 @@ LiveSender::LiveSender(Loop& loop, Parts parts)
       parts_(std::move(parts)),
       frame_(parts_.plan.start(1)),
       is_live_(!std::ranges::all_of(parts_.inputs, &OpenInput::is_file)),
-      gatherer_(parts_.inputs.size(), std::chrono::round<MediaTime>(frame_),
-                [this](const Complaint& complaint) { complain(complaint); }),
+      gatherer_(
+          parts_.inputs.size(), std::chrono::round<MediaTime>(frame_),
+          [this](const Complaint& complaint) { complain(complaint); }, is_live_),
       pacer_(frame_, is_live_, start_of(parts_.state.last)),
       air_(
           loop, pacer_.queue(),
@@ -88,10 +101,12 @@ void LiveSender::step() {
 
 void LiveSender::gather(Instant now) {
   while (is_live_ || (waiting_.empty() && !is_preparing_ && pacer_.has_begun_all(now))) {
+    const std::size_t leader = gatherer_.last_leader();
     std::optional<RenditionClips> clips = gatherer_.take(now);
     if (!clips) return;
     if (std::ssize(waiting_) > kLongestFlush / frame_ + 1) skip_first();
-    waiting_.push_back({*std::move(clips), now});
+    waiting_.push_back({*std::move(clips), is_live_ ? gatherer_.last_whole() : now,
+                        has_begun_ && gatherer_.last_leader() != leader});
     last_gathered_ = now;
     has_begun_ = true;
   }
@@ -103,7 +118,10 @@ bool LiveSender::may_begin_first(Instant now) {
   if (!is_live_ || gatherer_.is_finished()) return pacer_.has_begun_all(now);
   for (std::size_t index = 0; index < waiting_.size(); ++index) {
     Waiting& segment = waiting_[index];
-    if (std::exchange(segment.was_offered, true) || !pacer_.admits(segment.since)) continue;
+    if (std::exchange(segment.was_offered, true)) continue;
+    if (segment.has_new_leader) pacer_.change_encoder();
+    segment.is_admitted = pacer_.admits(segment.since);
+    if (!segment.is_admitted) continue;
     for (; index > 0; --index) skip_first();
     return true;
   }
@@ -111,25 +129,33 @@ bool LiveSender::may_begin_first(Instant now) {
 }
 
 void LiveSender::skip_first() {
+  const RenditionClips clips = std::move(waiting_.front().clips);
   waiting_.pop_front();
   ++skipped_;
   complain({"skipped",
             "segments came faster than the air takes them, so the older ones are skipped. That "
             "follows a stall, or an encoder that starts before the plan is made. If it goes on, "
             "the input is not live: give ffmpeg -re, or name the "
-            "file itself with --in"});
+            "file itself with --in",
+            false, left_out_of(clips, std::vector<bool>(clips.size()))});
 }
 
 void LiveSender::begin_first(Instant now) {
   Waiting segment = std::move(waiting_.front());
   waiting_.pop_front();
+  if (!segment.is_admitted) pacer_.admit(segment.since);
   is_preparing_ = true;
   const auto prepared = std::make_shared<Prepared>();
   worker_.submit(
       [this, prepared, number = pacer_.next_number(now), clips = std::move(segment.clips)] {
         *prepared = prepare(number, clips);
       },
-      [this, prepared, since = segment.since] {
+      [this, prepared, now, since = segment.since] {
+        if (const Duration taken = BootClock::now() - now; is_live_ && taken > frame_) {
+          complain({"slow", fmt::format("a segment took {} ms to plan and to sync, which is longer "
+                                        "than it lasts: put --state on a faster disk",
+                                        taken / 1ms)});
+        }
         SendReport& report = prepared->report;
         report.wait =
             pacer_.schedule(report.segment, std::move(prepared->packets), BootClock::now()) - since;
@@ -152,8 +178,9 @@ LiveSender::Prepared LiveSender::prepare(std::uint32_t segment, const RenditionC
   FittedSegment fitted = parts_.fitter.fit(segment, std::move(renditions));
   for (std::size_t index = 0; index < clips.size(); ++index) {
     report.renditions[index].is_sent = fitted.sent.is_sent[index];
-    report.renditions[index].is_dropped = clips[index] && index >= fitted.first_dropped;
+    report.renditions[index].is_dropped = clips[index] && !fitted.sent.is_sent[index];
   }
+  report.left_out = left_out_of(clips, fitted.sent.is_sent);
   report.plan = fitted.sent.plan;
   report.keeps_promises = fitted.keeps_promises;
   report.packets = fitted.sent.packets.size();

@@ -26,7 +26,7 @@ struct RenditionReport {
   std::uint32_t bytes = 0;
   std::uint32_t picture_bytes = 0;
   bool is_sent = false;
-  bool is_dropped = false;  // Because the segment was too large.
+  bool is_dropped = false;  // Its encoder gave it, but it has no slots.
 };
 
 struct SendReport {
@@ -34,6 +34,7 @@ struct SendReport {
   std::uint64_t plan = 0;
   std::vector<RenditionReport> renditions;
   bool keeps_promises = true;
+  UnitCount left_out;  // With the renditions that were dropped.
   std::size_t packets = 0;
   // From its end in the input to its start on air.
   Duration wait{};
@@ -62,7 +63,9 @@ class LiveSender {
   struct Waiting {
     RenditionClips clips;
     Instant since;
+    bool has_new_leader = false;
     bool was_offered = false;  // To the pacer.
+    bool is_admitted = false;
   };
   struct Prepared {
     SendReport report;

@@ -10,16 +10,22 @@ namespace layercast::inline live {
 Pacer::Pacer(Duration frame, bool catches_up, std::optional<SegmentStart> last)
     : frame_(frame),
       shortest_frame_(catches_up ? frame - frame / kCatchUpParts : frame),
-      last_(last) {}
+      last_(last),
+      booked_(last ? std::optional(last->at) : std::nullopt) {}
 
 Instant Pacer::start_from(Instant ready) const {
   return last_ ? std::max(ready, last_->at + shortest_frame_) : ready;
 }
 
 bool Pacer::admits(Instant finished) {
-  const Duration wait = start_from(finished) - finished;
+  const Duration wait = booked_ ? *booked_ + shortest_frame_ - finished : Duration();
   has_skipped_ = wait > (has_skipped_ ? kLongestWaitAfterSkip : kLongestWait);
+  if (!has_skipped_) admit(finished);
   return !has_skipped_;
+}
+
+void Pacer::admit(Instant finished) {
+  booked_ = booked_ ? std::max(finished, *booked_ + shortest_frame_) : finished;
 }
 
 std::uint32_t Pacer::next_number(Instant now) const {

@@ -4,6 +4,9 @@
 // delays those after it. That delay drains as each begins a little early, or is dropped at once
 // with a segment. Within a segment the packets always keep the plan's spacing, on which its odds
 // rest.
+//
+// Only the encoder's timing decides what is skipped. The sender's own delays, as for a rendition or
+// the disk, do not add up, and always drain.
 #pragma once
 
 #include <cstdint>
@@ -35,6 +38,10 @@ class Pacer {
 
   // For a segment that the encoder had finished at that time. If not, it is skipped.
   bool admits(Instant finished);
+  // For one that goes however long it waits.
+  void admit(Instant finished);
+  // The next segments come from another encoder, which may be ahead of the last.
+  void change_encoder() { booked_.reset(); }
   // Numbers rise, and leave out the frames that passed with no segment.
   std::uint32_t next_number(Instant now) const;
   // The packets' air times count from the segment's start, which it returns.
@@ -49,6 +56,8 @@ class Pacer {
   Duration frame_;
   Duration shortest_frame_;
   std::optional<SegmentStart> last_;
+  // When the latest that was admitted would begin, if the sender itself took no time.
+  std::optional<Instant> booked_;
   bool has_skipped_ = false;
   PacketQueue queue_;
 };

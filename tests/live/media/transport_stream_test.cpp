@@ -57,11 +57,11 @@ TEST(TransportStream, GivesBackEveryUnitHoweverItIsCutIntoPieces) {
 
 TEST(TransportStream, TellsOfAKeyFrameWithItsFirstPacket) {
   Clip clip = made_up_clip({.pictures = 1, .has_sound = false});
-  clip.units[0].bytes = random_bytes(100'000, 1);
+  clip.units[0].bytes = made_up_picture(true, random_bytes(100'000, 1));
   const Bytes stream = transport_stream_of({clip});
   Demuxer demuxer;
   EXPECT_THAT(only<KeyFrameStart>(demuxer.push(ByteView(stream).first(3 * ts::kPacketBytes))),
-              ElementsAre(KeyFrameStart{2s, 2s}));
+              ElementsAre(KeyFrameStart{{2s, 2s}}));
   EXPECT_TRUE(demuxer.push(ByteView(stream).subspan(3 * ts::kPacketBytes)).empty());
   EXPECT_EQ(only<MediaUnit>(demuxer.finish()), with_timestamps({clip}));
 }

@@ -34,7 +34,7 @@ TEST(HlsPlaylist, JoinsShortClipsAndRunsOnThroughGapsAndOtherTracks) {
 )");
   const std::string second = window.media("70.ts").value_or("");
   EXPECT_THAT(only<KeyFrameStart>(Demuxer().push(as_bytes(second))),
-              testing::ElementsAre(KeyFrameStart{3s, 3s}));
+              testing::ElementsAre(KeyFrameStart{{3s, 3s}}));
 }
 
 TEST(HlsPlaylist, HoldsTwiceWhatItListsAndNoMore) {

@@ -47,9 +47,10 @@ class Playing : public testing::Test {
                     Instant(from));
     auto packet = air.lower_bound(from);
     for (Duration now = from; now < air.rbegin()->first + 3s; now += 1ms) {
+      if (now >= stopped.first && now < stopped.second) continue;
       for (; packet != air.end() && packet->first <= now; ++packet)
-        playout.hear(packet->second, Instant(packet->first));
-      const PlayoutNews news = playout.advance(Instant(now));
+        playout.hear(packet->second, Instant(packet->first), [&] { return Instant(now); });
+      const PlayoutNews news = playout.advance(Instant(now), Instant(now));
       for (const PlayedSegment& played : news.played) {
         EXPECT_THAT(played.layers,
                     ElementsAre(renditions_of(played.segment)[played.rendition - 1]));
@@ -66,6 +67,7 @@ class Playing : public testing::Test {
   BroadcastPlan plan{state};
   PacketEncoder encoder{plan, {1}};
   std::multimap<Duration, Bytes> air;
+  std::pair<Duration, Duration> stopped;  // While the receiver does not run.
   std::vector<std::string> order;
   std::vector<std::uint32_t> leading_in;
   std::map<std::uint32_t, Duration> times;
@@ -84,6 +86,18 @@ TEST_F(Playing, GivesTheBestAtTheDeadlineOrAsSoonAsItCannotGetBetter) {
   EXPECT_EQ(times[4], 4s + kDeadline);
   EXPECT_LT(times[6], 6s + 1500ms);
   EXPECT_EQ(reports[6].packets, 130);
+}
+
+TEST_F(Playing, WhatWasDecodedAfterItsDeadlineIsMissedThoughItsPacketsCameInTime) {
+  for (std::uint32_t segment = 0; segment < 6; ++segment) send(segment, segment * 1s);
+  stopped = {1s, 4500ms};
+  listen();
+  for (const std::uint32_t segment : {1, 2}) {
+    EXPECT_EQ(reports.at(segment).rendition, 0);
+    EXPECT_EQ(reports.at(segment).packets_lost, 0);
+  }
+  EXPECT_EQ(reports.at(0).played, 4500ms);
+  EXPECT_EQ(reports.at(3).decoded, 1500ms);
 }
 
 TEST_F(Playing, CountsAsLostOnlyWhatWasSent) {

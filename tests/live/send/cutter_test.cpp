@@ -32,11 +32,12 @@ TEST_F(Cutting, GivesEachGopWithItsSound) {
 
 TEST_F(Cutting, BeginsAtAKeyFrame) {
   Clip tail = made_up_clip({});
-  tail.units[0].is_key = false;
+  tail.units[0].bytes = made_up_picture(false, {1});
   const Clip whole = made_up_clip({.start = 3s});
   EXPECT_THAT(cutter.push(transport_stream_of({tail, whole})), IsEmpty());
   EXPECT_THAT(cutter.finish(), ElementsAre(whole));
-  EXPECT_EQ(complaints.text, "");
+  EXPECT_EQ(complaints.left_out, tail.count());
+  EXPECT_FALSE(complaints.has_lasting);
 }
 
 TEST_F(Cutting, GoesOnAfterTheEncoderStartsAgain) {
@@ -78,6 +79,8 @@ TEST_F(Cutting, APictureThatStandsAloneLastsASegment) {
 TEST_F(Cutting, NamesTheCureForOpenGops) {
   Clip open = made_up_clip({.reordering = 200ms});
   open.tracks[0].type = 0x02;
+  for (MediaUnit& unit : open.units) unit.bytes = {0, 0, 1, 0, 0, 0x18, 1};
+  open.units[0].bytes = {0, 0, 1, 0xb3, 1, 1, 1, 0, 0, 1, 0, 0, 0x08, 1};
   open.units[2].pts = -kPicture;
   EXPECT_THAT(cutter.push(transport_stream_of({open})), IsEmpty());
   EXPECT_THAT(complaints.text, HasSubstr("-flags +cgop -sc_threshold"));

@@ -34,8 +34,11 @@ class Fitting : public testing::Test {
     return fitted;
   }
 
-  BroadcastPlan plan{std::make_shared<BroadcastPlan::State>(three_renditions())};
-  Fitter fitter{plan, 1, {1}};
+  void plan(const std::vector<std::string>& settings) {
+    fitter = Fitter(std::make_shared<BroadcastPlan::State>(three_renditions(settings)), {1});
+  }
+
+  Fitter fitter{std::make_shared<BroadcastPlan::State>(three_renditions()), {1}};
 };
 
 TEST_F(Fitting, SendsSmallerRenditionsAsTheScenariosOwn) {
@@ -56,7 +59,6 @@ TEST_F(Fitting, DropsFromTheTopAndNeverTheLowest) {
   EXPECT_THAT(fit({1000, 2000, 2'000'000}).sent.is_sent, ElementsAre(true, true, false));
   const FittedSegment lowest = fit({1000, 11000, 100});
   EXPECT_THAT(lowest.sent.is_sent, ElementsAre(true, false, false));
-  EXPECT_EQ(lowest.first_dropped, 1);
   EXPECT_TRUE(lowest.keeps_promises);
   EXPECT_THAT(fit({1000, 2000, 4000}).sent.is_sent, ElementsAre(true, true, true));
 }
@@ -68,6 +70,48 @@ TEST_F(Fitting, SaysWhenTheLowestAloneBreaksItsPromise) {
   const FittedSegment hopeless = fit({20000, 2000, 4000});
   EXPECT_TRUE(hopeless.sent.packets.empty());
   EXPECT_FALSE(hopeless.keeps_promises);
+}
+
+TEST_F(Fitting, SendsALowestThatFillsEverySlot) {
+  EXPECT_THAT(fit({12900, 2000, 4000}).sent.is_sent, ElementsAre(true, false, false));
+}
+
+TEST_F(Fitting, TheBestEffortChangesNothingWhereThePlanKeepsItsPromises) {
+  LoadedScenario loaded = three_renditions();
+  loaded.scenario.best_effort = true;
+  fitter = Fitter(std::make_shared<BroadcastPlan::State>(loaded), {1});
+  EXPECT_TRUE(fit({2200, 2000, 1000}).keeps_promises);
+  EXPECT_THAT(fit({3000, 2000, 4000}).sent.is_sent, ElementsAre(true, true, false));
+  EXPECT_FALSE(fit({11000, 2000, 4000}).keeps_promises);
+  EXPECT_FALSE(fit({20000, 2000, 4000}).keeps_promises);
+}
+
+TEST_F(Fitting, APlanThatWasInsistedOnKeepsNoPromise) {
+  plan({"coding.packets=[11, 21, 41]"});
+  const FittedSegment fitted = fit({1000, 2000, 4000});
+  EXPECT_THAT(fitted.sent.is_sent, ElementsAre(true, true, true));
+  EXPECT_FALSE(fitted.keeps_promises);
+}
+
+TEST_F(Fitting, PadsToNoPeakThatThePlanSheds) {
+  const TemporaryDirectory directory;
+  std::string sizes = "layer1,layer2,layer3\n1500,2500,14000\n";
+  for (int row = 1; row < 600; ++row) sizes += "1000,2000,4000\n";
+  write_file(directory / "sizes.csv", sizes);
+  write_file(directory / "peak.toml", R"(
+    packet_bytes = 100
+    budget = 130
+    shed_peaks = true
+    video = { sizes = "sizes.csv", renditions = true }
+    group = [{ name = "near", phones = 10, target_layer = 3, loss = 0.02 },
+             { name = "far", phones = 10, target_layer = 1, loss = 0.35 }]
+  )");
+  fitter = Fitter(
+      std::make_shared<BroadcastPlan::State>(load_scenario({.file = directory / "peak.toml"})),
+      {1});
+  const FittedSegment fitted = fit({1010, 1500, 3000});
+  EXPECT_TRUE(fitted.sent.is_sent[0] && fitted.sent.is_sent[2]);
+  EXPECT_TRUE(fitted.keeps_promises);
 }
 
 TEST_F(Fitting, SendsTheRestWhenAnEncoderIsAway) {

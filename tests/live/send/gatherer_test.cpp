@@ -224,6 +224,78 @@ TEST_F(Gathering, GivesWhatBrokeOffWithoutWaitingForMore) {
   EXPECT_EQ(take(), "6000+400:12");
 }
 
+TEST(GatheringFromAFile, KeepsAllThatOneReadGives) {
+  Complaints complaints;
+  Gatherer gatherer(1, 1s, complaints.complainer(), /*is_live=*/false);
+  for (int second = 0; second < 60; ++second)
+    gatherer.add(0, made_up_clip({.start = 1s * second}), Instant(second / 30 * 27s));
+  for (int second = 0; second < 60; ++second)
+    EXPECT_EQ(gatherer.take(Instant(1min)).value()[0].value().start, 1s * second);
+}
+
+TEST_F(Gathering, FillsAGapInTheLowestFromAHigherOne) {
+  add(0, 2s);
+  for (const MediaTime start : {2s, 3s, 4s}) add(1, start);
+  add(0, 4s);
+  for (const char* segment : {"2000+1000:12", "3000+1000:-2", "4000+1000:12"})
+    EXPECT_EQ(take(), segment);
+}
+
+TEST(GatheringShortSegments, PairsRenditionsWhoseReorderingShiftsThem) {
+  Complaints complaints;
+  Gatherer gatherer(2, 200ms, complaints.complainer());
+  const auto high = [](MediaTime start) {
+    return made_up_clip(
+        {.start = start + 112ms, .pictures = 5, .has_sound = false, .reordering = 133ms});
+  };
+  for (const MediaTime start : {1800ms, 2000ms}) gatherer.add(1, high(start), {});
+  gatherer.add(0, made_up_clip({.pictures = 5, .has_sound = false}), {});
+  EXPECT_EQ(gatherer.take({}).value()[1].value().units, high(2s).units);
+}
+
+// Each rendition has seeded outages, though never both at once, and the upper one may lag.
+TEST(GatheringThroughOutages, EverySegmentGoesOnceAndInOrderAndTheAccountBalances) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(Stream::kLosses, {seed});
+    Complaints complaints;
+    Gatherer gatherer(2, 1s, complaints.complainer());
+    Pacer pacer(1s, true, std::nullopt);
+    const Duration lag = 50ms * random.below(20);
+    std::vector<int> away(64, -1);
+    for (int second = 2; second < 50; second += 2) {
+      const auto rendition = static_cast<int>(random.below(2));
+      for (std::uint32_t left = random.below(6); left > 0; --left) away[second++] = rendition;
+    }
+    std::uint64_t came = 0;
+    std::uint64_t went = 0;
+    MediaTime next{};
+    for (Duration now{}; now < 62s; now += 50ms) {
+      for (const int rendition : {0, 1}) {
+        const Duration filmed = now - lag * rendition;
+        const std::int64_t second = (filmed - 1ms) / 1s;
+        if (filmed <= 0s || second >= 60 || away[second] == rendition) continue;
+        gatherer.hear(rendition, Instant(now));
+        if (filmed % 1s != 0s) continue;
+        gatherer.add(rendition, made_up_clip({.start = 1s * second, .most_bytes = 1}),
+                     Instant(now));
+        came += 25;
+      }
+      for (std::size_t leader = gatherer.last_leader();
+           const auto clips = gatherer.take(Instant(now));) {
+        if (std::exchange(leader, gatherer.last_leader()) != gatherer.last_leader())
+          pacer.change_encoder();
+        EXPECT_TRUE(pacer.admits(gatherer.last_whole()));
+        ASSERT_EQ((*clips)[leader].value().start, next);
+        next += 1s;
+        for (const std::optional<Clip>& clip : *clips) went += clip ? clip->count().pictures : 0;
+      }
+    }
+    EXPECT_EQ(next, 60s);
+    EXPECT_EQ(went + complaints.left_out.pictures, came);
+  }
+}
+
 TEST_F(Gathering, RefusesTwoCodecs) {
   Clip other = made_up_clip({});
   other.tracks[0].type = 0x24;

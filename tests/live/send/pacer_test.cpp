@@ -75,6 +75,20 @@ TEST(Pacing, NoStallLeavesALastingDelay) {
   }
 }
 
+TEST(Pacing, TheSendersOwnDelaysCostNoSegmentAndDrain) {
+  Random random(Stream::kShuffle, {2});
+  Pacer pacer(1s, true, std::nullopt);
+  Duration wait{};
+  for (int segment = 0; segment < 300; ++segment) {
+    const Instant finished(segment * 1s);
+    ASSERT_TRUE(pacer.admits(finished));
+    const Instant ready = finished + (segment < 100 ? random.below(3000) : 0) * 1ms;
+    wait = pacer.schedule(pacer.next_number(ready), {}, ready) - finished;
+    EXPECT_LT(wait, 3s);
+  }
+  EXPECT_EQ(wait, 0s);
+}
+
 TEST(Pacing, NumbersRiseWithTheTimeAndNeverRepeat) {
   const Pacer pacer(1s, true, SegmentStart{40, Instant(100s)});
   EXPECT_EQ(pacer.next_number(Instant(0s)), 41);
