@@ -9,7 +9,7 @@ Up to 0.7.0, phones were dealt once. A lost machine's were gone for the rest of 
 that arrived got none. So sizing had to distrust every machine. Yet phones keep no state and every host holds every block, so only an order has to travel.
 
 While there is room, no phone may be out for more than two segments, or 2 s if that is longer. Phones go home when they can, a calm match moves none, no host takes more than it has
-time for, and nothing about a phone's losses steers a move. A collector must stay under half a core at 5,000 hosts.
+time for, and nothing about a phone's losses steers a move ([since narrowed](claims-lapse.md)). A collector must stay under half a core at 5,000 hosts.
 
 The first deal gives each phone its *home* for good, and a *stand-in* plays others' phones as *guests*. Two hosts may play one phone, and the [precedence](precedence.md) picks
 the outcome that counts. So a wrong order can only waste room, and nobody needs consensus.

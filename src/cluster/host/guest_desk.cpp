@@ -30,6 +30,12 @@ void GuestDesk::set_able(bool is_able, Instant now) {
   publish(now);
 }
 
+void GuestDesk::note_turn(const PlayedTurn& turn, Instant now) {
+  const HostBeat before = stand_in_.beat(now);
+  stand_in_.note_turn(turn, now);
+  if (stand_in_.beat(now) != before) publish(now);
+}
+
 void GuestDesk::hear(const StandInMessage& message, Instant now) {
   if (const auto* order = std::get_if<GuestOrder>(&message)) {
     if (stand_in_.obey(*order, now)) publish(now);

@@ -32,8 +32,9 @@ class GuestDesk {
 
   // Once every StandInRules::beat.
   void beat(Means means, Instant now);
-  // As the StandIn's, as often as is convenient. A change is told at once.
+  // Each as the StandIn's, as often as is convenient. A change is told at once.
   void set_able(bool is_able, Instant now);
+  void note_turn(const PlayedTurn& turn, Instant now);
   // From a collector. Throws BadInput for what none may send.
   void hear(const StandInMessage& message, Instant now);
 

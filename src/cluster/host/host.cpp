@@ -345,6 +345,7 @@ class Host final : public Role {
       close_the_desk();
     } else {
       desk_->set_able(is_able, now);
+      for (const PlayedTurn& turn : run_->take_played_turns()) desk_->note_turn(turn, now);
     }
   }
 

@@ -122,6 +122,7 @@ void HostRun::tick() {
       tell_of_slow_resumption();
       tell_of_pauses();
       end_turns(now);
+      if (settings_.stand_ins) review_turns(finished, now);
       seal_due_segments(finished, now);
       confirm_clock(now);
       if (settings_.stand_ins) preview();
@@ -362,6 +363,27 @@ void HostRun::draft(const Turn& turn) {
   gate_.describe(batch);
   handlers_.drafted(std::move(batch),
                     origin + schedule_.send_time(schedule_.first_slot_of(segment)));
+}
+
+// A distant deadline is not waited for, since the stand-ins would have sealed the next segment too.
+// A turn that lacked its block, or that this process came too late for, says nothing of its speed.
+void HostRun::review_turns(std::uint32_t finished, Instant now) {
+  constexpr Duration kLongestBacklog = 500ms;
+  for (unreviewed_ = std::max({unreviewed_, unsealed_, gap_end_}); unreviewed_ < in_turn_;
+       ++unreviewed_) {
+    const Turn turn = turn_on_this_clock(unreviewed_);
+    const Instant deadline = gate_.origin_of(turn.segment) + scenario_.deadline_of(turn.segment);
+    if (turn.segment >= finished && now < std::min(deadline, turn.ends + kLongestBacklog)) break;
+    const Absence absence = own_absence_in(turn);
+    const bool had_the_block = gate_.is_released(turn.segment) &&
+                               gate_.missing_slots(turn.segment).empty() &&
+                               gate_.time_lost(turn.segment) == Duration::zero();
+    if (absence == Absence::kPaused) {
+      played_turns_.push_back({.was_away = true});
+    } else if (absence == Absence::kPresent && had_the_block) {
+      played_turns_.push_back(pool_->review(turn));
+    }
+  }
 }
 
 void HostRun::preview() {

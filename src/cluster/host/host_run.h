@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "cluster/evidence/contact_watch.h"
@@ -80,6 +81,8 @@ class HostRun {
   void seat(std::uint32_t own_places, const GuestSeats& guests);
   // It plays every block whose turn is not over, if the feed brings it.
   bool can_play() const;
+  // Once each and in order, in a run with stand-ins.
+  std::vector<PlayedTurn> take_played_turns() { return std::exchange(played_turns_, {}); }
   std::uint32_t most_guests() const { return is_over() ? 0 : pool_->most_guests(); }
 
   // Tells `froze` of what was sealed then, unless its decodes had that much to spare.
@@ -121,6 +124,7 @@ class HostRun {
   void tell_of_slow_resumption();
   void preview();
   void end_turns(Instant now);
+  void review_turns(std::uint32_t finished, Instant now);
   void draft(const Turn& turn);
   void seal_due_segments(std::uint32_t finished, Instant now);
   void seal(std::uint32_t segment, Instant now);
@@ -169,6 +173,8 @@ class HostRun {
   Timeliness timeliness_{scenario_};
   Previewer previewer_{scenario_.times(), handlers_.previews};
   std::uint32_t unpreviewed_ = 0;
+  std::uint32_t unreviewed_ = 0;
+  std::vector<PlayedTurn> played_turns_;
   std::uint32_t finished_ = 0;  // By all receivers, as of the last tick.
   Duration cpu_reported_ = process_cpu_time();
 

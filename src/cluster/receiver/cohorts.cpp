@@ -6,8 +6,6 @@
 #include <numeric>
 #include <utility>
 
-#include "core/base/random.h"
-
 namespace layercast::inline receiver {
 namespace {
 
@@ -35,9 +33,10 @@ std::uint32_t stride_among(std::uint32_t places) {
 
 Pass::Pass(std::uint32_t places, std::uint32_t key, std::uint32_t segment)
     : segment_(segment),
+      random_(Stream::kPlayingOrder, {key, segment}),
       places_(places),
       stride_(stride_among(places_)),
-      place_(Random(Stream::kPlayingOrder, {key, segment}).below(places_)) {}
+      place_(random_.below(places_)) {}
 
 std::uint32_t Pass::next_place() {
   if (is_repeating()) {
@@ -49,6 +48,10 @@ std::uint32_t Pass::next_place() {
   place_ += stride_;
   if (place_ >= places_) place_ -= places_;
   return place_;
+}
+
+void Pass::rest(Instant now, Duration longest) {
+  rests_until_ = now + from_seconds(to_seconds(longest) * random_.uniform());
 }
 
 std::uint32_t CohortSize::next() const {

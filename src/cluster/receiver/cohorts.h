@@ -6,6 +6,8 @@
 
 #include "cluster/receiver/phone_share.h"
 #include "core/base/duration.h"
+#include "core/base/random.h"
+#include "os/clock.h"
 
 namespace layercast::inline receiver {
 
@@ -38,13 +40,24 @@ class Pass {
   }
   void put_back(std::uint32_t place) { put_back_.push_back(place); }
 
+  // From now on, each place that was put back has a cohort to itself.
+  void repeat_singly() { repeats_singly_ = true; }
+  bool is_single() const { return repeats_singly_ && is_repeating(); }
+
+  // For a random time up to that long, so that receivers which are in each other's way part.
+  void rest(Instant now, Duration longest);
+  Instant rests_until() const { return rests_until_; }
+
  private:
   std::uint32_t segment_;
+  Random random_;
   std::uint32_t places_;
   std::uint32_t stride_;
   std::uint32_t place_;
   std::uint32_t left_ = places_;
   std::vector<std::uint32_t> put_back_;
+  bool repeats_singly_ = false;
+  Instant rests_until_;
 };
 
 // Keeps a cohort's wall time within an eighth of the margin, as far as one phone allows.
@@ -54,6 +67,7 @@ class CohortSize {
 
   // Its phones may be far dearer than the last one's, so cohorts start at one phone and double.
   void begin_segment() { played_ = 0; }
+  Duration allowed() const { return allowed_; }
   std::uint32_t next() const;
   void note(std::uint32_t phones, Duration took);
 

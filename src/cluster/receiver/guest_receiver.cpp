@@ -67,9 +67,9 @@ std::optional<Duration> GuestReceiver::work() {
   }
   table_.set_reached(reached, edition);
 
-  if (pass != nullptr && has_a_core(time)) {
+  if (pass != nullptr && now >= pass->rests_until() && has_a_core(*schedule, time)) {
     table_.set_due_at(time);
-    player_.play_cohort(*pass);
+    player_.play_cohort(*pass, now);
     last_cohort_ = now_() - now;
     return Duration::zero();
   }
@@ -107,7 +107,7 @@ Pass* GuestReceiver::pass_with_work(std::uint32_t segment) {
 
 // The first in line has the first core that the homes leave, and the last has the last. All have as
 // many guests, so they change places by the clock.
-bool GuestReceiver::has_a_core(Duration time) {
+bool GuestReceiver::has_a_core(const Schedule& schedule, Duration time) {
   const std::uint32_t line = ring_.seating().shape().guest_receivers;
   const auto turn = static_cast<std::uint64_t>(time / turn_at_a_core(scenario_.times()));
   const std::uint32_t cores = line - (turn % line + number_) % line;
@@ -119,7 +119,8 @@ bool GuestReceiver::has_a_core(Duration time) {
     const std::size_t home = (first + i) % homes_.size();
     const Duration due = homes_[home].due_at();
     // One may have begun a cohort since `time` was read.
-    if (due <= since || due > time + poll_period(scenario_.times())) continue;
+    if (due > time && due <= time + poll_period(scenario_.times())) time = now_() - schedule.origin;
+    if (due <= since || due > time) continue;
     if (at_work++ == 0) next_home_ = home;
   }
   return at_work < cores;

@@ -30,7 +30,7 @@ class GuestReceiver {
  private:
   void give_up_the_overdue(const Schedule& schedule, Instant now);
   Pass* pass_with_work(std::uint32_t segment);
-  bool has_a_core(Duration time);
+  bool has_a_core(const Schedule& schedule, Duration time);
 
   const Scenario& scenario_;
   const std::uint32_t number_;  // Among the guest receivers.

@@ -20,6 +20,8 @@ struct Invocation {
   std::uint32_t waves = 1;  // From waves_for().
   // The descriptor of the guest receivers' tables, if there are any.
   int guest_tables = -1;
+  // Its receivers are only timed: see Clocks::for_a_trial().
+  bool is_a_trial = false;
 
   std::vector<std::string> arguments() const;
 

@@ -38,6 +38,7 @@ void Player::gather(Pass& pass) {
   places_.clear();
   numbers_.clear();
   for (const std::uint32_t size = size_.next(); places_.size() < size && !pass.is_over();) {
+    if (pass.is_single() && !places_.empty()) break;
     const bool repeats = pass.is_repeating();
     const std::uint32_t place = pass.next_place();
     table_.prefetch(pass.segment(), pass.place_after(kPlacesAhead));
@@ -50,12 +51,10 @@ void Player::gather(Pass& pass) {
   }
 }
 
-// The cohort overran its margin, and would not have with a core of its own. One that was stopped
-// has no such evidence.
-bool Player::was_kept_from_core(const ThreadUsage& before, Duration took) const {
+// Of a cohort that overran its margin: it would not have with a core of its own. One that was
+// stopped has no such evidence.
+bool Player::was_kept_from_core(std::optional<Duration> own) const {
   const Duration margin = scenario_.times().margin();
-  if (took <= margin) return false;
-  const std::optional<Duration> own = own_time_between(before, clocks_.usage());
   return own && *own <= margin;
 }
 
@@ -68,13 +67,27 @@ void Player::write(std::uint32_t segment, std::uint32_t place, PhoneResult resul
   table_.set_result(segment, place, result);
 }
 
-void Player::play_cohort(Pass& pass) {
-  const std::uint32_t segment = pass.segment();
-  tune(segment);
-  gather(pass);
-  const auto size = static_cast<std::uint32_t>(places_.size());
-  if (size == 0) return;
+void Player::rest(Pass& pass, Instant now) const {
+  const Duration left =
+      last_decode_time(scenario_, pass.segment()) - ring_.time_of(pass.segment(), now);
+  pass.rest(now, std::min(longest_booking(scenario_.times()), left / 2));
+}
 
+void Player::play_cohort(Pass& pass, Instant now) {
+  const bool repeats = pass.is_repeating();
+  const bool books = repeats || has_dear_phones_;
+  if (books && !clocks_.book_core(now, now + longest_booking(scenario_.times())))
+    return rest(pass, now);
+  tune(pass.segment());
+  gather(pass);
+  const std::optional<Instant> failed_at = places_.empty() ? std::nullopt : play_gathered(pass);
+  if (books) clocks_.free_core();
+  if (repeats && failed_at) rest(pass, *failed_at);
+}
+
+std::optional<Instant> Player::play_gathered(Pass& pass) {
+  const std::uint32_t segment = pass.segment();
+  const auto size = static_cast<std::uint32_t>(places_.size());
   const SegmentTimes times = scenario_.times();
   const Duration latest = last_decode_time(scenario_, segment) - times.frame_start(segment + 1);
   std::array<PhoneResult, kMaxLayers + 1> by_layer{};
@@ -90,10 +103,15 @@ void Player::play_cohort(Pass& pass) {
     return verified.latency <= times.margin() && verified.decode_time <= latest;
   });
   const Duration took = clocks_.now() - start;
-  const bool plays_again = was_kept_from_core(usage, took);
+  const bool overran = took > times.margin();
+  const auto own = overran ? own_time_between(usage, clocks_.usage()) : std::nullopt;
+  const bool was_crowded = size > 1 && own && *own > times.margin();
+  const bool plays_again = was_crowded || (overran && was_kept_from_core(own));
   size_.note(size, took);
+  if (was_crowded) pass.repeat_singly();
+  if (own && size == 1) has_dear_phones_ = *own > size_.allowed();
 
-  if (ring_.lapped(segment)) return;
+  if (ring_.lapped(segment)) return std::nullopt;
   for (std::uint32_t i = 0; i < size; ++i) {
     const Ladder ladder = scenario_.ladder_of(scenario_.groups[scenario_.group_of(numbers_[i])]);
     PhoneResult result = by_layer[ladder.in_plan(outcomes[i].layer)];
@@ -101,6 +119,7 @@ void Player::play_cohort(Pass& pass) {
     write(segment, places_[i], result);
     if (plays_again && result.outcome.cause == Cause::kMissed) pass.put_back(places_[i]);
   }
+  return plays_again && !was_crowded ? std::optional(start + took) : std::nullopt;
 }
 
 }  // namespace layercast::inline receiver

@@ -53,16 +53,17 @@ std::optional<Duration> Receiver::work() {
   const Duration time = now - schedule->origin;
   Duration rest = Duration::max();
   for (Pass& pass : passes_) {
-    rest = std::min(rest, until_due(pass.segment(), *schedule, now));
+    rest = std::min(rest,
+                    std::max(until_due(pass.segment(), *schedule, now), pass.rests_until() - now));
     if (rest > Duration::zero()) continue;
     table_.set_due_at(time);
-    if (lane_ == nullptr || lane_->enter(pass.segment(), now)) player_.play_cohort(pass);
+    if (lane_ == nullptr || lane_->enter(pass.segment(), now)) player_.play_cohort(pass, now);
     return Duration::zero();
   }
   const std::uint32_t next = passes_.front().segment();
   const Duration start =
       scenario_.times().opening(next) + wave_delay(scenario_, waves_, number_, next);
-  table_.set_due_at(std::max(time, start));
+  table_.set_due_at(std::max({time, start, passes_.front().rests_until() - schedule->origin}));
   return rest;
 }
 

@@ -36,6 +36,14 @@ std::uint32_t waves_for(const Scenario& scenario, std::uint32_t receivers, doubl
   return std::max(1.0, receivers / std::ceil(cores) / std::floor(on_a_core));
 }
 
+Duration patience_in(const SegmentTimes& times) {
+  return (times.deadline(0) - times.opening(0)) / 16;
+}
+
+Duration longest_booking(const SegmentTimes& times) {
+  return std::min(times.margin(), patience_in(times));
+}
+
 Duration wave_length(const SegmentTimes& times, std::uint32_t waves) {
   // The rest of a frame's time is slack, as it is when a run is sized.
   return times.frame_length() * 4 / 5 / waves;

@@ -44,6 +44,10 @@ Interval turn_of(const Scenario& scenario, std::uint32_t segment);
 // So where a machine has too many for that, they take turns in this many waves.
 std::uint32_t waves_for(const Scenario& scenario, std::uint32_t receivers, double cores);
 
+// For how long one receiver waits for another, and how long a cohort may book a lane or a core.
+Duration patience_in(const SegmentTimes& times);
+Duration longest_booking(const SegmentTimes& times);
+
 // From the start of one wave to that of the next.
 Duration wave_length(const SegmentTimes& times, std::uint32_t waves);
 

@@ -5,9 +5,7 @@
 // others that did. So one that stops, crawls or dies holds the rest up for an eighth of a block's
 // time at most.
 //
-// No receiver may write memory that another reads, so the kernel keeps the book. A lane is a range
-// of a file's offsets, in which each byte stands for a moment, and a process locks the moments that
-// it books. So a booking runs out by itself.
+// No receiver may write memory that another reads, so the kernel keeps the book: see moments.h.
 #pragma once
 
 #include <cstdint>
@@ -38,10 +36,8 @@ class WaveLane {
  private:
   std::uint32_t track() const { return 2 * number_ + (is_on_shoulder_ ? 1 : 0); }
   const std::uint32_t* bell() const;  // A futex.
-  bool book(Instant from, Instant to) const;
   void vacate() const;
   bool call_one_of(std::uint32_t segments) const;
-  void cancel_booking() const;
 
   const Descriptor lanes_;
   const Mapping bells_;

@@ -65,7 +65,8 @@ std::vector<MessageToHost> Decider::review(Instant now) {
   }
   for (std::uint32_t home = 0; home < homes_.size(); ++home) release(home, needed > free_room);
   if (needed > 0) {
-    for (const bool with_reserves : {false, true}) deal(with_reserves);
+    for (const bool with_reserves : {false, true}) deal(&Home::abandoned, with_reserves);
+    deal(&Home::hole, /*with_reserves=*/false);
   }
   for (std::uint32_t home = 0; home < homes_.size(); ++home) spare(home);
 
@@ -103,8 +104,12 @@ void Decider::gather(Instant now) {
     for (std::uint32_t number = 0; number < hosts_.size(); ++number) {
       const HostView& host = hosts_[number];
       if (!host.counts() || host.beat().is_steady != is_steady) continue;
-      for (const SeatStretch& held : host.beat().guests.stretches()) {
+      const GuestSeats claimed = host.beat().guests.without(host.beat().lapsed_guests);
+      for (const SeatStretch& held : claimed.stretches()) {
         homes_[held.home].holdings.push_back({number, held.places, host.is_established()});
+      }
+      for (const SeatStretch& held : host.beat().guests.without(claimed).stretches()) {
+        homes_[held.home].holdings.push_back({number, held.places, host.is_established(), true});
       }
       for (const SeatStretch& asked : host.asked().stretches()) {
         homes_[asked.home].holdings.push_back({number, asked.places, false});
@@ -119,11 +124,17 @@ void Decider::find_hole(std::uint32_t number) {
   const auto beyond_its_own = [&](bool carries) {
     return RangeSet(Range{carries ? host.beat().carries : 0, deal_.seats[number]});
   };
-  home.hole = beyond_its_own(host.counts());
+  home.hole = home.without_stand_in = beyond_its_own(host.counts());
   RangeSet unsure = beyond_its_own(host.is_established());
   for (const Holding& holding : home.holdings) {
+    home.without_stand_in.remove(holding.places);
+    if (holding.has_lapsed) continue;
     home.hole.remove(holding.places);
     if (holding.is_sure) unsure.remove(holding.places);
+  }
+  home.abandoned = home.without_stand_in;
+  if (host.counts()) {
+    home.abandoned.remove({0, std::uint64_t{host.beat().carries} + host.beat().lapsed_places});
   }
   home.is_covered = unsure.empty();
 }
@@ -172,20 +183,29 @@ void Decider::release(std::uint32_t number, bool is_short) {
   };
   RangeSet kept;
   if (is_relied_on(hosts_[number])) kept.add(Range{0, hosts_[number].beat().carries});
-  for (const Holding& holding : home.holdings) {
-    if (!holding.is_sure) continue;
+  const auto release_doubled = [&](const Holding& holding) {
     HostView& host = hosts_[holding.host];
-    if (host.takes_orders()) {
-      const RangeSet doubled = RangeSet(holding.places).shared_with(kept);
-      for (const Range places : doubled.ranges()) host.release({number, places});
-    }
-    if (is_relied_on(host)) kept.add(holding.places);
+    if (!host.takes_orders()) return;
+    const RangeSet doubled = RangeSet(holding.places).shared_with(kept);
+    for (const Range places : doubled.ranges()) host.release({number, places});
+  };
+  for (const Holding& holding : home.holdings) {
+    if (!holding.is_sure || holding.has_lapsed) continue;
+    release_doubled(holding);
+    if (is_relied_on(hosts_[holding.host])) kept.add(holding.places);
+  }
+  // A lapsed copy is not worth a probation, and it takes time from its host's other guests.
+  for (const Holding& holding : home.holdings) {
+    if (holding.is_sure && !holding.has_lapsed) kept.add(holding.places);
+  }
+  for (const Holding& holding : home.holdings) {
+    if (holding.is_sure && holding.has_lapsed) release_doubled(holding);
   }
 }
 
 // From each home's last place down, so that a slow one can skip what is dealt. A host's speed may
 // be read too high by some share of it, so it is the shares that are kept even.
-void Decider::deal(bool with_reserves) {
+void Decider::deal(RangeSet Home::*part, bool with_reserves) {
   using Offered =
       std::pair<double, std::uint32_t>;  // The share of its time that is free, and whose.
   std::priority_queue<Offered> idlest;
@@ -197,8 +217,9 @@ void Decider::deal(bool with_reserves) {
   for (const std::uint32_t host : stand_ins()) offer(host);
 
   for (std::uint32_t number = 0; number < homes_.size(); ++number) {
-    RangeSet& hole = homes_[number].hole;
-    if (!homes_[number].is_due) continue;
+    Home& home = homes_[number];
+    const RangeSet& hole = home.*part;
+    if (!home.is_due) continue;
     const std::uint64_t piece = divide_up(deal_.seats[number], rules_.pieces);
     std::vector<std::uint32_t> neighbours;
     while (!hole.empty() && !idlest.empty()) {
@@ -211,7 +232,8 @@ void Decider::deal(bool with_reserves) {
       Range places = hole.ranges().back();
       places.begin =
           places.end - std::min({places.size(), piece, hosts_[host].free_room(with_reserves)});
-      hole.remove(places);
+      for (RangeSet* set : {&home.hole, &home.without_stand_in, &home.abandoned})
+        set->remove(places);
       hosts_[host].give({number, places});
       offer(host);
     }
@@ -224,8 +246,8 @@ void Decider::spare(std::uint32_t number) {
   const Home& home = homes_[number];
   HostView& host = hosts_[number];
   if (!host.takes_orders() || !host.is_established()) return;
-  const std::uint64_t places =
-      home.hole.empty() ? host.beat().carries : home.hole.ranges().back().end;
+  const RangeSet& left = home.without_stand_in;
+  const std::uint64_t places = left.empty() ? host.beat().carries : left.ranges().back().end;
   if (places < host.beat().plays || (places > host.beat().plays && home.is_due)) {
     host.have_play(places);
   }

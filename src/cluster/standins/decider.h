@@ -12,7 +12,8 @@
 //    one that hears only some hosts moves nothing by mistake. Hosts pass the vouches on, so two
 //    collectors that could give orders to the same host also hear of each other.
 // 3. Leaves it a little longer to each lower-numbered collector, and then deals it to the hosts
-//    that are least full. What is left over then goes to their reserves.
+//    that are least full. What is left over then goes to their reserves. Lapsed claims come last,
+//    and get no reserves: the host that failed them still tries, and may do as well as a full one.
 // 4. Releases guests that their home, or another stand-in, carries steadily. If room is short, it
 //    does not wait for that.
 // 5. Tells a slow home which of its seats it may skip.
@@ -52,12 +53,16 @@ class Decider {
     Range places;
     // An established host's beat shows it.
     bool is_sure = false;
+    bool has_lapsed = false;
   };
 
   struct Home {
     // The steady hosts' first, and then by number, so that all collectors keep the same copy.
     std::vector<Holding> holdings;
     RangeSet hole;
+    // The parts of it that no stand-in even tries, and that nobody expects to have time for.
+    RangeSet without_stand_in;
+    RangeSet abandoned;
     // All its seats are sure.
     bool is_covered = false;
     // Since when it has had a hole, with no vouch.
@@ -81,7 +86,7 @@ class Decider {
   std::uint64_t find_due_holes(Instant now);
   std::vector<std::uint32_t> stand_ins() const;
   void release(std::uint32_t number, bool is_short);
-  void deal(bool with_reserves);
+  void deal(RangeSet Home::*part, bool with_reserves);
   void spare(std::uint32_t number);
   void vouch(Instant now, std::vector<MessageToHost>& messages);
 

@@ -61,7 +61,9 @@ HostBeat read_beat(std::uint64_t run, const WireMessage::Beat& in) {
           .plays = in.plays(),
           .room = in.room(),
           .guests = read_guests(in.guests()),
-          .reserve = in.reserve()};
+          .reserve = in.reserve(),
+          .lapsed_places = in.lapsed_places(),
+          .lapsed_guests = read_guests(in.lapsed_guests())};
 }
 
 GuestOrder read_order(std::uint64_t run, const WireMessage::Order& in) {
@@ -106,6 +108,8 @@ struct StandInWriter {
     out.set_room(beat.room);
     out.set_reserve(beat.reserve);
     write_guests(beat.guests, *out.mutable_guests());
+    out.set_lapsed_places(beat.lapsed_places);
+    write_guests(beat.lapsed_guests, *out.mutable_lapsed_guests());
   }
 
   void operator()(const GuestOrder& order) const {

@@ -24,6 +24,8 @@ struct HostBeat {
   std::uint32_t room = 0;
   GuestSeats guests;
   std::uint32_t reserve = 0;
+  std::uint32_t lapsed_places = 0;
+  GuestSeats lapsed_guests;
 
   bool operator==(const HostBeat&) const = default;
 };

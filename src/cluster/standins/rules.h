@@ -36,6 +36,16 @@ struct StandInRules {
   // that its own phones leave, and a reading may be too high: see
   // journal/decisions/trusting-a-reading.md.
   double trust = 0.9;
+
+  // After a turn that failed, a host waits this long for a trial of this part of its seats. Each
+  // further trial is so many times larger.
+  Duration first_wait = std::chrono::milliseconds(750);
+  Duration longest_wait = std::chrono::seconds(48);
+  std::uint32_t first_trial = 16;
+  std::uint32_t trial_growth = 4;
+  // For each guest that it did not finish in time, it stops claiming so many.
+  std::uint32_t shed_for_a_guest = 8;
+
   // A home's seats go in pieces of this part, so that no stand-in is full while others idle.
   std::uint32_t pieces = 8;
   // The hosts that take turns to pass on each vouch. 0 sends no vouches.

@@ -28,6 +28,12 @@ void GuestSeats::keep_at_most(std::uint64_t phones) {
   }
 }
 
+GuestSeats GuestSeats::without(const GuestSeats& others) const {
+  GuestSeats rest;
+  rest.keys_ = keys_.without(others.keys_);
+  return rest;
+}
+
 std::vector<SeatStretch> GuestSeats::stretches() const {
   std::vector<SeatStretch> all;
   all.reserve(keys_.ranges().size());

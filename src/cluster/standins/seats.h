@@ -30,6 +30,7 @@ class GuestSeats {
 
   bool empty() const { return keys_.empty(); }
   std::uint64_t count() const { return keys_.count(); }
+  GuestSeats without(const GuestSeats& others) const;
   // By home and place. They neither touch nor overlap.
   std::vector<SeatStretch> stretches() const;
 

@@ -30,6 +30,12 @@ void StandIn::note_speed(std::uint32_t phones, Instant now) {
   fit(now);
 }
 
+void StandIn::note_turn(const PlayedTurn& turn, Instant now) {
+  record_.note(turn, now);
+  if (turn.failed_its_own()) steady_since_ = now;
+  fit(now);
+}
+
 void StandIn::set_able(bool is_able, Instant now) {
   if (std::exchange(is_able_, is_able) == is_able) return;
   steady_since_ = now;
@@ -55,18 +61,24 @@ HostBeat StandIn::beat(Instant now) const {
   const auto room_at = [this](std::uint32_t phones) {
     return std::max(usable(phones), seats_) - seats_;
   };
-  const std::uint32_t room = room_at(std::ranges::min(speeds_));
+  const std::uint32_t room = std::min(room_at(std::ranges::min(speeds_)), record_.guests());
+  const bool is_on_trial = carries() > record_.proven_places();
+  GuestSeats claimed = guests_;
+  claimed.keep_at_most(record_.guests());
   return {.run = homes_.run,
           .incarnation = incarnation_,
           .version = version_,
           .host_time = now,
           .is_able = is_able_,
-          .is_steady = now - steady_since_ >= rules_.probation && now - timed_at_ <= rules_.fresh,
-          .carries = carries_,
+          .is_steady = now - steady_since_ >= rules_.probation && now - timed_at_ <= rules_.fresh &&
+                       !is_on_trial,
+          .carries = carries(),
           .plays = plays_,
           .room = room,
           .guests = guests_,
-          .reserve = room_at(speed()) - room};
+          .reserve = room_at(speed()) - room,
+          .lapsed_places = affords_ - carries(),
+          .lapsed_guests = guests_.without(claimed)};
 }
 
 // The median.
@@ -82,11 +94,11 @@ std::uint32_t StandIn::usable(std::uint32_t phones) const {
 // Between what it offers and its speed nothing moves, so the timings' noise moves no phone.
 void StandIn::fit(Instant now) {
   const std::uint32_t affordable = std::min(usable(speed()), seats_);
-  const std::uint32_t carries = carries_ > speed() ? affordable : std::max(carries_, affordable);
-  if (std::exchange(carries_, carries) != carries) steady_since_ = now;
-  plays_ = std::max(plays_, carries_);
+  const std::uint32_t affords = affords_ > speed() ? affordable : std::max(affords_, affordable);
+  if (std::exchange(affords_, affords) != affords) steady_since_ = now;
+  plays_ = std::max(plays_, carries());
 
-  if (guests_.empty() || (carries_ == seats_ && seats_ + guests_.count() <= speed())) return;
+  if (guests_.empty() || (affords_ == seats_ && seats_ + guests_.count() <= speed())) return;
   guests_.keep_at_most(usable(speed()) - affordable);
   ++version_;
 }

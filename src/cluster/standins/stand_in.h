@@ -1,8 +1,12 @@
 // A host's side of moving phones: what it offers, and what it plays. It touches no socket or clock,
-// and is told nothing of any phone's losses or decoding time.
+// and is told nothing of any phone's layers.
 //
 // It obeys any collector, and keeps its guests until one releases them or it has no time for them.
-// Whatever it is told, it holds no guest beyond its speed, and none unless it carries all its own.
+// Whatever it is told, it holds no guest beyond its speed, and none unless it has time for its own.
+//
+// A probe forecasts what it has time for, and its TrackRecord bounds what it claims of that. It
+// goes on playing a lapsed claim until another host has taken it, so a lapse never leaves a phone
+// out.
 #pragma once
 
 #include <array>
@@ -10,6 +14,7 @@
 
 #include "cluster/standins/messages.h"
 #include "cluster/standins/rules.h"
+#include "cluster/standins/track_record.h"
 
 namespace layercast::inline standins {
 
@@ -19,12 +24,14 @@ class StandIn {
   StandIn(const Homes& homes, std::uint32_t host, std::uint64_t incarnation, std::uint32_t speed,
           Instant now, const StandInRules& rules = {});
 
-  // After each call of these three, the collectors are owed a beat. After obey(), only if it
+  // After each call of these four, the collectors are owed a beat. After obey(), only if it
   // returns true.
   //
   // Once every `rules.beat`: how many phones the host could play in a frame's time, by the timing
   // of a made-up cohort. One stray timing changes nothing.
   void note_speed(std::uint32_t phones, Instant now);
+  // In the order of the segments.
+  void note_turn(const PlayedTurn& turn, Instant now);
   // It is able while it has the feed and is not leaving. Otherwise others take its phones and its
   // guests, and it plays on with the blocks that it has.
   void set_able(bool is_able, Instant now);
@@ -41,6 +48,7 @@ class StandIn {
  private:
   std::uint32_t speed() const;
   std::uint32_t usable(std::uint32_t phones) const;
+  std::uint32_t carries() const { return std::min(affords_, record_.places()); }
   void fit(Instant now);
 
   const Homes& homes_;
@@ -57,7 +65,8 @@ class StandIn {
   Instant timed_at_;
   Instant steady_since_;
   bool is_able_ = false;
-  std::uint32_t carries_ = seats_;
+  TrackRecord record_{seats_, rules_};
+  std::uint32_t affords_ = seats_;  // Of its own places, by its speed.
   std::uint32_t plays_ = seats_;
   GuestSeats guests_;
 };

@@ -685,6 +685,7 @@ TEST_F(StandInRunTest, APauseInTheTurnDropsGuestsWhateverTheyDecoded) {
   finish();
   EXPECT_THAT(batches.at(0).outcomes, Each(absent(Absence::kPaused)));
   EXPECT_TRUE(batches[0].guests.empty());
+  EXPECT_THAT(host->take_played_turns(), testing::ElementsAre(PlayedTurn{.was_away = true}));
 }
 
 TEST_F(StandInRunTest, AHostThatBeginsOnAirClaimsNothingWhileABlockThatItLacksHasItsTurn) {

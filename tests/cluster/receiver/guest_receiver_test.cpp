@@ -210,6 +210,15 @@ TEST_F(GuestReceiverTest, TheyTakeTurnsAtTheOnlyCoreThatIsLeft) {
   EXPECT_EQ(outcomes(0), simulated(0, 50));
 }
 
+TEST_F(GuestReceiverTest, NoneWaitsForAReceiverThatIsNotYetDue) {
+  list(0, 50);
+  air(0);
+  set_time(1s);
+  for (ResultTable& table : homes) table.set_due_at(1001ms);
+  play_guests();
+  EXPECT_EQ(outcomes(0), simulated(0, 50));
+}
+
 TEST_F(GuestReceiverTest, NoneWaitsLongForAReceiverThatStandsStill) {
   list(0, 50);
   air(0);

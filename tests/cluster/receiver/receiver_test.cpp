@@ -24,12 +24,15 @@ class Bench {
     restart();
   }
 
+  bool is_core_booked = false;
+
   ResultTable& table() { return table_; }
 
   void restart() {
     receiver_.emplace(run_.settings, PhoneShare{run_.settings.assignment()}, ring_, table_, waves_,
                       nullptr,
-                      Clocks{[this] { return now_ += step_(); }, [this] { return usage(); }});
+                      Clocks{[this] { return now_ += step_(); }, [this] { return usage(); },
+                             [this](Instant, Instant) { return !is_core_booked; }});
   }
 
   // For a step: time that passes while the receiver is off its core. It runs for all other time.
@@ -71,6 +74,13 @@ class Bench {
     std::optional<Duration> rest = 0s;
     while (rest == 0s) rest = receiver_->work();
     return rest;
+  }
+
+  // It sleeps through its rests.
+  void finish_the_first_segment() {
+    for (auto rest = play_all_that_is_due(); table_.reached() == 0; rest = play_all_that_is_due()) {
+      now_ += stopped(rest.value());
+    }
   }
 
   // Of the phones that were played.
@@ -271,7 +281,7 @@ PhoneResult result_of_a_lone_phone(const std::function<Duration(Bench&, int)>& s
   bench.set_step([&, count = 0]() mutable { return step(bench, count++); });
   bench.air(run.encode(0));
   bench.set_time(run.scenario.deadline_of(0) - before_the_deadline);
-  bench.play_all_that_is_due();
+  bench.finish_the_first_segment();
   return *bench.table().result(0, 0);
 }
 
@@ -293,11 +303,67 @@ TEST(Receiver, AStoppedPhoneGetsNoSecondTryEvenIfItAlsoWaited) {
 }
 
 TEST(Receiver, APhoneIsPlayedAgainForAsLongAsItIsKeptFromItsCore) {
-  const PhoneResult result = result_of_a_lone_phone([](Bench& bench, int step) {
-    return step % kSteps == kSecondLayer && step < 20 * kSteps ? bench.queued(100ms) : 0s;
+  const LateSpreadRun run(1);
+  Bench bench(run);
+  // A try that overruns reads its usage twice.
+  bench.set_step_in_usage([&, count = 0]() mutable {
+    return ++count < 40 && count % 2 == 1 ? bench.queued(100ms) : 0s;
   });
+  bench.air(run.encode(0));
+  bench.set_time(run.scenario.deadline_of(0) - 10s);
+  bench.finish_the_first_segment();
+  const PhoneResult result = *bench.table().result(0, 0);
   EXPECT_EQ(result.outcome, (Outcome{2, Cause::kNone}));
   EXPECT_TRUE(result.was_retried);
+}
+
+// Its first try waits for the core, and takes that long by itself.
+void play_after_a_wait(Bench& bench, const SmallRun& run, Duration own) {
+  bench.set_step_in_usage(
+      [&bench, own, count = 0]() mutable { return count++ == 0 ? own + bench.queued(100ms) : 0s; });
+  bench.air(run.encode(0));
+  bench.set_time(run.scenario.start_of(1));
+}
+
+TEST(Receiver, RepeatsNothingWhileAnotherHasBookedItsCore) {
+  const LateSpreadRun run(1);
+  Bench bench(run);
+  play_after_a_wait(bench, run, 0s);
+  bench.is_core_booked = true;
+  EXPECT_LE(bench.play_all_that_is_due(), run.scenario.times().margin());
+  EXPECT_THAT(bench.outcomes(0), ElementsAre(Outcome{0, Cause::kMissed}));
+  EXPECT_EQ(bench.retried(0), 0);
+
+  bench.is_core_booked = false;
+  bench.finish_the_first_segment();
+  EXPECT_EQ(bench.outcomes(0), run.simulate(0));
+}
+
+TEST(Receiver, BooksItsCoreForFirstTriesOnlyOnceItsPhonesHaveProvedDear) {
+  const LateSpreadRun run(1);
+  for (const auto& [own, played] : {std::pair(1ms, 1U), std::pair(30ms, 0U)}) {
+    Bench bench(run);
+    play_after_a_wait(bench, run, own);
+    bench.finish_the_first_segment();
+    bench.is_core_booked = true;
+    bench.air(run.encode(1));
+    bench.set_time(run.scenario.start_of(2));
+    bench.play_all_that_is_due();
+    EXPECT_EQ(bench.outcomes(1).size(), played);
+  }
+}
+
+TEST(Receiver, PhonesThatOverranOnlyByEachOthersWorkArePlayedAgainOneByOne) {
+  const LateSpreadRun run(300);
+  Bench bench(run);
+  // Cohorts have grown by then.
+  bench.set_step_in_usage([count = 0]() mutable { return ++count == 7 ? 81ms : 0ms; });
+  bench.air(run.encode(0));
+  bench.set_time(run.scenario.start_of(1));
+  bench.play_all_that_is_due();
+
+  EXPECT_EQ(bench.outcomes(0), run.simulate(0));
+  EXPECT_GT(bench.retried(0), 1);
 }
 
 TEST(Receiver, ASecondTryThatIsSlowByItselfIsMissed) {

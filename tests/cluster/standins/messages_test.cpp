@@ -45,7 +45,7 @@ TEST(StandInMessages, SurviveTheWire) {
   EXPECT_TRUE(vouch.covers(0) && vouch.covers(kMaxHosts - 1));
   EXPECT_FALSE(vouch.covers(1) || vouch.covers(kMaxHosts));
   const std::vector<StandInMessage> messages{
-      HostBeat{1, 2, 3, Instant(4s), true, true, 5, 6, 7, some_guests(), 8},
+      HostBeat{1, 2, 3, Instant(4s), true, true, 5, 6, 7, some_guests(), 8, 9, some_guests()},
       GuestOrder{1, 2, 3, Instant(4s), 5, some_guests()}, vouch,
       BatchPreview{1, 2, 3, {'a', '\0', 'b'}}};
   for (const StandInMessage& message : messages) {

@@ -105,10 +105,12 @@ void restart_in_turns(SimulatedMatch& match) {
   }
 }
 
-void lose_some_stand_ins(SimulatedMatch& match) {
-  const std::vector<std::uint32_t> stand_ins = match.stand_ins();
-  const std::size_t count = std::min<std::size_t>(stand_ins.size(), match.setup().hosts / 20);
-  for (std::size_t i = 0; i < count; ++i) match.vanish(stand_ins[i * stand_ins.size() / count]);
+Strike to_some_stand_ins(const std::function<void(SimulatedMatch&, std::uint32_t)>& strike) {
+  return [strike](SimulatedMatch& match) {
+    const std::vector<std::uint32_t> stand_ins = match.stand_ins();
+    const std::size_t count = std::min<std::size_t>(stand_ins.size(), match.setup().hosts / 20);
+    for (std::size_t i = 0; i < count; ++i) strike(match, stand_ins[i * stand_ins.size() / count]);
+  };
 }
 
 Strike later(Duration wait, const Strike& strike) {
@@ -143,6 +145,13 @@ std::vector<Mishap> list_mishaps() {
   const Strike restart_later = to_a_tenth([](SimulatedMatch& match, std::uint32_t host) {
     match.kill(host);
     match.after(within(match, 4s), [&match, host] { match.start(host); });
+  });
+  const Strike hamper_for_a_while = to_a_tenth([](SimulatedMatch& match, std::uint32_t host) {
+    match.hamper(host, 0.4 * match.random().uniform());
+    match.after(4s, [&match, host] { match.hamper(host, 1); });
+  });
+  const Strike stutter = to_a_tenth([](SimulatedMatch& match, std::uint32_t host) {
+    match.stutter(host, 200ms + within(match, 800ms), 5s);
   });
   const Prepare roomy = filled_to(0.6);
 
@@ -190,6 +199,22 @@ std::vector<Mishap> list_mishaps() {
        to_a_tenth([](SimulatedMatch& match, std::uint32_t host) { match.starve(host, 4s); })},
       {"AZoneIsCutOff", kCovered, cut_a_zone, roomy},
       {"ATenthSlowForAWhile", kCovered, slow_for_a_while},
+      {"ATenthSlowUnseen", kCovered, hamper_for_a_while},
+      {"ATenthSlowUnseenForGood", kCovered,
+       to_a_tenth([](SimulatedMatch& match, std::uint32_t host) { match.hamper(host, 0.3); }),
+       roomy,
+       /*leaves_more_guests=*/true},
+      {"ATenthStutter", kCovered, stutter},
+      {"StandInsStutter", kCovered,
+       then(tenth, {}, later(3s, to_some_stand_ins([](SimulatedMatch& match, std::uint32_t host) {
+                               match.stutter(host, 1s, 5s);
+                             }))),
+       roomy},
+      {"StandInsOverrateThemselves", kCovered,
+       then(tenth, {}, later(3s, to_some_stand_ins([](SimulatedMatch& match, std::uint32_t host) {
+                               match.hamper(host, 0.61);
+                             }))),
+       roomy},
       {"AThirdVanishAndATenthSlow", kCovered,
        then(lose(kThird), {},
             to_a_tenth([](SimulatedMatch& match, std::uint32_t host) { match.slow(host, 0.5); })),
@@ -199,7 +224,8 @@ std::vector<Mishap> list_mishaps() {
          filled_to(0.95)(setup);
          setup.joiners = setup.hosts / 7 + 1;
        }},
-      {"StandInsVanishLater", kCovered, then(tenth, {}, later(3s, lose_some_stand_ins)), roomy},
+      {"StandInsVanishLater", kCovered,
+       then(tenth, {}, later(3s, to_some_stand_ins(&SimulatedMatch::vanish))), roomy},
       {"OnePercentLoss", kCovered, tenth, [](MatchSetup& setup) { setup.loss = 0.01; }},
       {"FarApart", kCovered, tenth, [](MatchSetup& setup) { setup.delay = 25ms; }},
       {"WithOneCollectorLost", kCovered, and_a_tenth(stop(1))},

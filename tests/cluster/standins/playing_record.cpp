@@ -10,16 +10,16 @@ namespace {
 // To seal, sync and send it.
 constexpr Duration kTimeToReport = kSealDelay + std::chrono::milliseconds(100);
 
-GuestSeats without(GuestSeats guests, const GuestSeats& others) {
-  for (const SeatStretch& stretch : others.stretches()) guests.remove(stretch);
-  return guests;
-}
-
 }  // namespace
 
 PlayingRecord::PlayingRecord(Agenda& agenda, const Homes& homes, std::uint32_t hosts,
-                             Duration frame, Duration first_opening)
-    : agenda_(agenda), homes_(homes), frame_(frame), hosts_(hosts), out_for_(homes.seats.size()) {
+                             Duration frame, Duration first_opening, TurnHandler on_turn)
+    : agenda_(agenda),
+      homes_(homes),
+      frame_(frame),
+      on_turn_(std::move(on_turn)),
+      hosts_(hosts),
+      out_for_(homes.seats.size()) {
   agenda_.at(first_opening, [this] { open(); });
 }
 
@@ -47,6 +47,7 @@ void PlayingRecord::open() {
     Host& host = hosts_[number];
     note_speed(number, host.speed);
     host.work = 0;
+    host.was_stopped = false;
     host.own_at_opening = host.own_places;
     host.guests.erase(host.guests.begin(), host.guests.end() - 1);
   }
@@ -58,6 +59,8 @@ void PlayingRecord::close() {
   for (std::uint32_t number = 0; number < hosts_.size(); ++number) {
     note_speed(number, hosts_[number].speed);
     played.push_back(played_by(number));
+    if (hosts_[number].in_since <= agenda_.now() - frame_)
+      on_turn_(number, turn_of(hosts_[number]));
   }
   agenda_.after(kTimeToReport, [this, all = std::move(played), opening = agenda_.now() - frame_] {
     count(all, opening);
@@ -67,19 +70,30 @@ void PlayingRecord::close() {
 
 std::vector<SeatStretch> PlayingRecord::played_by(std::uint32_t number) const {
   const Host& host = hosts_[number];
-  if (host.own_at_opening > host.work) return {};
+  if (host.was_stopped || host.own_at_opening > host.work) return {};
   std::vector<SeatStretch> played;
   GuestSeats guests = host.guests.back().second;
   const auto count = static_cast<double>(guests.count());
   if (count > 0 && host.own_at_opening + count <= host.work) {
     const Duration from = agenda_.now() - from_seconds(to_seconds(frame_) * count / host.work);
     for (std::size_t i = host.guests.size() - 1; i > 0 && host.guests[i].first > from; --i) {
-      guests = without(guests, without(guests, host.guests[i - 1].second));
+      guests = guests.without(guests.without(host.guests[i - 1].second));
     }
     played = guests.stretches();
   }
   if (host.own_at_opening > 0) played.push_back({number, {0, host.own_at_opening}});
   return played;
+}
+
+PlayedTurn PlayingRecord::turn_of(const Host& host) {
+  const auto work = static_cast<std::uint32_t>(host.work);
+  PlayedTurn turn{.was_away = host.was_stopped,
+                  .places = std::min(host.own_at_opening, host.own_places),
+                  .places_in_time = std::min(host.own_at_opening, work)};
+  const GuestSeats& at_opening = host.guests.front().second;
+  if (host.guests.back().second.without(at_opening).empty()) turn.guests = at_opening.count();
+  turn.guests_in_time = std::min(turn.guests, work - turn.places_in_time);
+  return turn;
 }
 
 void PlayingRecord::count(const Played& played, Duration opening) {

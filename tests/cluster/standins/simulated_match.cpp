@@ -31,7 +31,8 @@ SimulatedMatch::SimulatedMatch(MatchSetup setup)
     : setup_(std::move(setup)),
       homes_(draw_homes(setup_, random_)),
       record_(agenda_, homes_, setup_.hosts + setup_.joiners, setup_.frame,
-              kFirstOpening + up_to(setup_.frame)),
+              kFirstOpening + up_to(setup_.frame),
+              std::bind_front(&SimulatedMatch::end_turn, this)),
       hosts_(setup_.hosts + setup_.joiners) {
   for (std::uint32_t collector = 0; collector < kCollectors; ++collector) {
     start_collector(collector, {});
@@ -111,7 +112,22 @@ void SimulatedMatch::pause(std::uint32_t host, Duration length) {
 void SimulatedMatch::slow(std::uint32_t host, double share_of_speed) {
   Host& one = hosts_[host];
   one.share_of_speed = share_of_speed;
-  if (agenda_.now() >= one.wakes) record_.note_speed(host, one.full_speed * share_of_speed);
+  if (agenda_.now() >= one.wakes)
+    record_.note_speed(host, one.full_speed * share_of_speed * one.unseen_share);
+}
+
+void SimulatedMatch::hamper(std::uint32_t host, double share_of_speed) {
+  hosts_[host].unseen_share = share_of_speed;
+  slow(host, hosts_[host].share_of_speed);
+}
+
+void SimulatedMatch::stutter(std::uint32_t host, Duration period, Duration length) {
+  for (Duration time{}; time < length; time += period) {
+    after(time, [this, host] {
+      record_.note_stop(host);
+      pause(host, 100ms);
+    });
+  }
 }
 
 void SimulatedMatch::starve(std::uint32_t host, Duration length) {
@@ -256,6 +272,17 @@ void SimulatedMatch::tick(std::uint32_t host) {
   one.process->note_speed(take_timing(host), Instant(one.clock + agenda_.now()));
   beat(host);
   on_host(host, setup_.rules.beat, [this, host] { tick(host); });
+}
+
+void SimulatedMatch::end_turn(std::uint32_t host, const PlayedTurn& turn) {
+  on_host(host, {}, [this, host, turn] {
+    Host& one = hosts_[host];
+    if (!one.process) return;
+    const Instant now(one.clock + agenda_.now());
+    const HostBeat before = one.process->beat(now);
+    one.process->note_turn(turn, now);
+    if (one.process->beat(now) != before) beat(host);
+  });
 }
 
 void SimulatedMatch::set_able(std::uint32_t host, bool is_able) {

@@ -79,6 +79,10 @@ class SimulatedMatch {
   void say_goodbye(std::uint32_t host);
   void pause(std::uint32_t host, Duration length);
   void slow(std::uint32_t host, double share_of_speed);
+  // In a way that its probe cannot see.
+  void hamper(std::uint32_t host, double share_of_speed);
+  // It stands still for a moment, once in every `period` for that long.
+  void stutter(std::uint32_t host, Duration period, Duration length);
   // From the feed. The host plays on for the lead.
   void starve(std::uint32_t host, Duration length);
   // From the feed and all collectors.
@@ -115,6 +119,7 @@ class SimulatedMatch {
     std::vector<Agenda::Event> backlog;  // Until then.
     double full_speed = 0;
     double share_of_speed = 1;
+    double unseen_share = 1;
     std::array<std::uint32_t, 3> timings{};
     std::uint64_t guests = 0;
     std::array<Way, kCollectors> ways;
@@ -140,6 +145,7 @@ class SimulatedMatch {
 
   std::uint32_t take_timing(std::uint32_t number);
   void tick(std::uint32_t host);
+  void end_turn(std::uint32_t host, const PlayedTurn& turn);
   void set_able(std::uint32_t host, bool is_able);
   void receive(std::uint32_t number, const std::string& bytes);
   void beat(std::uint32_t number);

@@ -100,6 +100,70 @@ TEST_F(StandInHost, IsNotSteadyWithNewGuests) {
   EXPECT_FALSE(host.beat(now).is_steady);
 }
 
+TEST_F(StandInHost, GoesOnPlayingWhatItNoLongerClaimsAfterATurnThatFailed) {
+  ASSERT_TRUE(host.obey(order_of({2, {0, 20}}), now));
+  host.note_turn({.places = 100, .places_in_time = 99}, now);
+  const HostBeat beat = host.beat(now);
+  EXPECT_EQ(beat.carries, 0);
+  EXPECT_EQ(beat.lapsed_places, 100);
+  EXPECT_EQ(beat.room, 0);
+  EXPECT_EQ(beat.lapsed_guests.count(), 20);
+  EXPECT_EQ(host.own_places(), 100);
+  EXPECT_EQ(host.guests().count(), 20);
+}
+
+TEST_F(StandInHost, KeepsMostGuestsIfItFailsFew) {
+  ASSERT_TRUE(host.obey(order_of({2, {0, 90}}), now));
+  host.note_turn({.places = 100, .places_in_time = 100, .guests = 90, .guests_in_time = 88}, now);
+  EXPECT_EQ(host.beat(now).carries, 100);
+  EXPECT_EQ(host.beat(now).room, 74);
+  EXPECT_EQ(host.beat(now).lapsed_guests.count(), 16);
+}
+
+// What a host of 160 seats claims in each turn of a second, if it can play so many.
+std::vector<std::uint32_t> claims_after_a_stop(std::uint32_t speed, std::size_t turns) {
+  TrackRecord record(160, {});
+  Instant now;
+  record.note({.was_away = true}, now);
+  std::vector<std::uint32_t> claims;
+  while (claims.size() < turns) {
+    claims.push_back(record.places());
+    record.note({.places = claims.back(), .places_in_time = std::min(claims.back(), speed)},
+                now += 1s);
+  }
+  return claims;
+}
+
+TEST(TrackRecord, GivesSeatsBackInTrialsWithAWaitThatGrows) {
+  EXPECT_EQ(claims_after_a_stop(160, 5), (std::vector<std::uint32_t>{0, 10, 40, 160, 160}));
+  EXPECT_EQ(claims_after_a_stop(20, 12),
+            (std::vector<std::uint32_t>{0, 10, 40, 0, 0, 10, 40, 0, 0, 0, 10, 40}));
+}
+
+// How many of the 100 seats of host 0 are given to host 1.
+std::uint64_t guests_for(HostBeat of_host_0, std::uint32_t room, std::uint32_t reserve) {
+  const Homes homes{.seats = {100, 100}};
+  Decider decider(homes, 0, Instant());
+  HostBeat other{.is_able = true, .carries = 100, .plays = 100, .room = room, .reserve = reserve};
+  for (Instant now; now < Instant(2s); now += 100ms) {
+    of_host_0.host_time = other.host_time = now;
+    decider.hear(0, of_host_0, now);
+    decider.hear(1, other, now);
+    for (const MessageToHost& sent : decider.review(now)) {
+      const auto* order = std::get_if<GuestOrder>(&sent.message);
+      if (order != nullptr && sent.host == 1) return order->guests.count();
+    }
+  }
+  return 0;
+}
+
+TEST(StandInCollector, GivesALapsedClaimToRoomAndOnlyALostOneToReserves) {
+  const HostBeat lapsed{.is_able = true, .plays = 100, .lapsed_places = 100};
+  EXPECT_EQ(guests_for(lapsed, 30, 50), 30);
+  EXPECT_EQ(guests_for(lapsed, 0, 50), 0);
+  EXPECT_EQ(guests_for({}, 30, 50), 80);
+}
+
 // Host 1 has the time for 200 phones, and lately had it for 100. Host 2 has it for 100.
 std::vector<std::uint64_t> guests_after_a_dip(std::uint32_t lost_seats) {
   const Homes homes{.seats = {lost_seats}};

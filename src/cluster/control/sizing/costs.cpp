@@ -36,10 +36,11 @@ EncodedSegment encode(const Planner& planner, std::uint32_t segment) {
 Duration time_phones(const Planner& planner, std::uint32_t segment) {
   const Scenario& scenario = planner.scenario();
   const EncodedSegment encoded = encode(planner, segment);
-  const Duration pilot = time_segment(scenario, encoded, {kFewestSampledPhones}).cpu;
+  const PhoneWeights weights(scenario, encoded);
+  const Duration pilot = time_segment(scenario, encoded, weights, {kFewestSampledPhones}).cpu;
   const std::uint32_t phones = std::clamp<std::int64_t>(
       kLongestSampling / std::max(pilot, Duration(1)), kFewestSampledPhones, kMostSampledPhones);
-  return time_segment(scenario, encoded, {phones}).cpu;
+  return time_segment(scenario, encoded, weights, {phones}).cpu;
 }
 
 std::uint32_t dearest_of(const Planner& planner, const std::vector<std::uint32_t>& segments) {

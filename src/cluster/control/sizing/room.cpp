@@ -51,13 +51,13 @@ double cores_got(double cores) {
 
 // A lone thread has a whole physical core, and would look up to twice as fast.
 PhoneCost time_on_all_cores(const Scenario& scenario, const EncodedSegment& segment,
-                            const PhoneCost& pilot, double cores) {
+                            const PhoneWeights& weights, const PhoneCost& pilot, double cores) {
   TrialSize size;
   size.phones = std::clamp<std::int64_t>(kTrialLength / std::max(pilot.cpu, Duration(1)),
                                          kPilotPhones, kMostPhones);
   size.threads = std::ceil(cores);
   std::array<PhoneCost, kTrials> trials;
-  for (PhoneCost& trial : trials) trial = time_segment(scenario, segment, size);
+  for (PhoneCost& trial : trials) trial = time_segment(scenario, segment, weights, size);
   std::ranges::sort(trials, {}, &PhoneCost::cores);
   return trials[kTrials / 2];
 }
@@ -72,13 +72,14 @@ MachineSpeed measure_speed(const Scenario& scenario, DearestPlans plans, const E
 
   const std::uint32_t receivers = std::max(share.receivers, 1U);
   const EncodedSegment segment = with_made_up_video(std::move(plans.for_the_crowd));
-  time_segment(scenario, segment, {kPilotPhones});  // It warms the caches.
-  Costs costs{.phone = time_segment(scenario, segment, {kPilotPhones})};
+  const PhoneWeights weights(scenario, segment);
+  time_segment(scenario, segment, weights, {kPilotPhones});  // It warms the caches.
+  Costs costs{.phone = time_segment(scenario, segment, weights, {kPilotPhones})};
   if (share.phones * costs.phone.cores >= kTriflingShare * std::min<double>(cores, receivers)) {
     if (!got) got = cores_got(cores);
-    costs.phone = time_on_all_cores(scenario, segment, costs.phone, cores);
+    costs.phone = time_on_all_cores(scenario, segment, weights, costs.phone, cores);
   }
-  costs.receiver = time_receivers(scenario, segment, receivers, costs.phone.cpu);
+  costs.receiver = time_receivers(scenario, segment, weights, receivers, costs.phone.cpu);
   costs.settings = time_settings(scenario);
 
   std::optional<EncodedSegment> other;

@@ -38,7 +38,7 @@ class Sample {
   StartCost start(std::uint32_t receivers) {
     std::vector<std::uint32_t> numbers(receivers);
     std::iota(numbers.begin(), numbers.end(), 0);
-    starter_.start(numbers);
+    starter_.start(numbers, /*is_a_trial=*/true);
     for (; starter_.is_busy(); std::this_thread::sleep_for(kPollPeriod)) {
       for (Starter::News& news : starter_.take_news()) {
         if (!news.child) throw MachineFailure("a receiver did not start");
@@ -79,7 +79,8 @@ double sampled_phones_each(std::uint32_t phones, double receivers) {
 }
 
 ReceiverCost time_receivers(const Scenario& scenario, const EncodedSegment& segment,
-                            std::uint32_t receivers, Duration of_a_phone) {
+                            const PhoneWeights& weights, std::uint32_t receivers,
+                            Duration of_a_phone) {
   const std::uint32_t phones = scenario.phones();
   const auto with_room = static_cast<std::uint32_t>(std::clamp<double>(
       this_machine().free_memory / kReceiverBytes / 4, 1, kMostSampledReceivers));
@@ -97,7 +98,12 @@ ReceiverCost time_receivers(const Scenario& scenario, const EncodedSegment& segm
     const Duration before = sample.work_at(scenario.start_of(number), number);
     publish(segment, sample.ring());
     const Duration after = sample.work_at(scenario.times().opening(number), number);
-    const Duration own = after - before - of_a_phone * settings.assignment().seats(0) / sampled;
+    const PhoneAssignment assignment = settings.assignment();
+    std::vector<std::uint32_t> played(assignment.seats(0));
+    for (std::uint32_t seat = 0; seat < played.size(); ++seat)
+      played[seat] = assignment.phone_at(0, seat);
+    const Duration own =
+        after - before - from_seconds(to_seconds(of_a_phone) * weights.of(played) / sampled);
     return {.block = std::max(own, Duration::zero()), .start = start};
   } catch (const Error&) {
     return {};

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "cluster/control/sizing/phone_weights.h"
 #include "cluster/host/receivers/start_cost.h"
 #include "core/coding/encoder.h"
 #include "core/scenario/scenario.h"
@@ -24,6 +25,7 @@ double sampled_phones_each(std::uint32_t phones, double receivers);
 // Starts a sample of so many `receivers` as real processes, and has them play the segment. It is
 // their first, which is their dearest. All is zero if the machine refuses them: a host says why.
 ReceiverCost time_receivers(const Scenario& scenario, const EncodedSegment& segment,
-                            std::uint32_t receivers, Duration of_a_phone);
+                            const PhoneWeights& weights, std::uint32_t receivers,
+                            Duration of_a_phone);
 
 }  // namespace layercast::inline control

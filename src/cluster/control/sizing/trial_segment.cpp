@@ -13,28 +13,27 @@
 namespace layercast::inline control {
 namespace {
 
-// So no phone is played again. A trial has no deadline that would end that on a busy machine.
-ThreadUsage no_usage() { return {}; }
-
 struct TrialReceiver {
   TrialReceiver(const RunSettings& settings, std::uint32_t host, ByteView ring_memory)
       : share{settings.assignment(), host % settings.hosts},
         ring(ring_memory),
         results(ResultTable::bytes_for(settings)),
         table(results, settings),
-        player(settings, share, ring, table, {.usage = no_usage}) {}
+        player(settings, share, ring, table, Clocks::for_a_trial()) {}
 
   // The first quarter only warms it up, and lets the other threads begin. What a block costs
   // beside its phones is a ReceiverCost.
   void play(std::uint32_t segment) {
     constexpr std::uint32_t kCohortsToAYardstick = 8;
     Pass pass = player.begin(segment);
-    while (pass.places() - pass.left() < pass.places() / 4) player.play_cohort(pass);
-    timed_phones = pass.left();
+    while (pass.places() - pass.left() < pass.places() / 4)
+      player.play_cohort(pass, BootClock::now());
+    for (std::uint32_t step = 1; step <= pass.left(); ++step)
+      timed_phones.push_back(share.phone_at(pass.place_after(step)));
     while (!pass.is_over()) {
       const Duration before = thread_cpu_time();
       for (std::uint32_t i = 0; i < kCohortsToAYardstick && !pass.is_over(); ++i)
-        player.play_cohort(pass);
+        player.play_cohort(pass, BootClock::now());
       cpu += thread_cpu_time() - before;
       yardsticks.push_back(yardstick.time());
     }
@@ -47,7 +46,7 @@ struct TrialReceiver {
   Player player;
   Yardstick yardstick;
   std::vector<Duration> yardsticks;
-  std::uint32_t timed_phones = 0;
+  std::vector<std::uint32_t> timed_phones;
   Duration cpu{};  // Of those.
 };
 
@@ -103,7 +102,7 @@ void publish(const EncodedSegment& segment, RingWriter& ring) {
 }
 
 PhoneCost time_segment(const Scenario& scenario, const EncodedSegment& segment,
-                       const TrialSize& size) {
+                       const PhoneWeights& weights, const TrialSize& size) {
   const SegmentAir air = segment.air();
   const RunSettings settings{
       .id = air.run, .scenario = scenario, .hosts = std::max(1U, scenario.phones() / size.phones)};
@@ -125,14 +124,14 @@ PhoneCost time_segment(const Scenario& scenario, const EncodedSegment& segment,
   receivers[0].play(air.segment);
   for (std::future<void>& other : others) other.get();
   Duration cpu{};
-  std::uint32_t phones = 0;
+  double phones = 0;
   std::vector<Duration> yardsticks;
   for (const TrialReceiver& receiver : receivers) {
     cpu += receiver.cpu;
-    phones += receiver.timed_phones;
+    phones += weights.of(receiver.timed_phones);
     yardsticks.insert(yardsticks.end(), receiver.yardsticks.begin(), receiver.yardsticks.end());
   }
-  cpu /= phones;
+  cpu = from_seconds(to_seconds(cpu) / phones);
   return {cpu, to_seconds(cpu) / to_seconds(scenario.times().frame_length()),
           std::reduce(yardsticks.begin(), yardsticks.end()) / std::ssize(yardsticks)};
 }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "cluster/control/sizing/phone_weights.h"
 #include "cluster/receiver/ring.h"
 #include "core/coding/encoder.h"
 #include "core/coding/scratch.h"
@@ -28,7 +29,7 @@ void publish(const EncodedSegment& segment, RingWriter& ring);
 
 // Plays one segment as receivers do, cohort after cohort, but as fast as the CPU goes.
 PhoneCost time_segment(const Scenario& scenario, const EncodedSegment& segment,
-                       const TrialSize& size);
+                       const PhoneWeights& weights, const TrialSize& size);
 
 // Whether some receiver gets just one, of so many phones.
 inline bool leaves_a_phone_alone(std::uint32_t phones, double receivers) {

@@ -6,11 +6,6 @@
 namespace layercast::inline host {
 namespace {
 
-GuestSeats without(GuestSeats seats, const GuestSeats& others) {
-  for (const SeatStretch& stretch : others.stretches()) seats.remove(stretch);
-  return seats;
-}
-
 // They must come in order.
 void append(std::vector<Guests>& all, std::uint32_t home, std::uint64_t place, GuestBook::Try one) {
   if (all.empty() || all.back().home != home) all.push_back({.home = home});
@@ -26,7 +21,10 @@ GuestBook::GuestBook(PhoneAssignment assignment, std::uint32_t host, const Seati
       seating_(seating),
       lists_(seating.shape().rows),
       own_places_(assignment_.seats(host)) {
-  for (std::uint32_t row = 0; row < lists_.size(); ++row) seating_.set_own_places(row, own_places_);
+  for (std::uint32_t row = 0; row < lists_.size(); ++row) {
+    seating_.set_own_places(row, own_places_);
+    lists_[row].charge.own_places = own_places_;
+  }
 }
 
 void GuestBook::begin_with(std::uint32_t segment) {
@@ -50,9 +48,9 @@ void GuestBook::seat(std::uint32_t own_places, const GuestSeats& guests, Progres
 
 void GuestBook::update_list(std::uint32_t segment, bool may_drop) {
   List& list = lists_[segment % lists_.size()];
-  if (may_drop && !without(list.seats, guests_).empty()) list = {};
+  if (may_drop && !list.seats.without(guests_).empty()) list = {};
   std::uint32_t count = list.seats.count();
-  GuestSeats gained = without(guests_, list.seats);
+  GuestSeats gained = guests_.without(list.seats);
   gained.keep_at_most(seating_.shape().most_guests - count);
   for (const SeatStretch& stretch : gained.stretches()) {
     const HandoverOrder order(assignment_.seats(stretch.home));
@@ -64,6 +62,9 @@ void GuestBook::update_list(std::uint32_t segment, bool may_drop) {
   }
   list.seats.add(gained);
   seating_.set_guests(segment, count);
+  if (may_drop) list.charge = {own_places_, count};
+  list.charge.own_places = std::min(list.charge.own_places, seating_.own_places(segment));
+  if (list.charge.guests != count) list.charge.guests = 0;
 }
 
 bool GuestBook::has_guests(std::uint32_t segment) const {

@@ -28,6 +28,13 @@ class GuestBook {
     bool has_crashed = false;
   };
 
+  // What the host was to play in a segment ever since its block was published.
+  struct Charge {
+    std::uint32_t own_places = 0;
+    // None if more came later.
+    std::uint32_t guests = 0;
+  };
+
   // The seating must exist. The host begins with all its own places, and no guests.
   GuestBook(PhoneAssignment assignment, std::uint32_t host, const Seating& seating);
 
@@ -39,6 +46,8 @@ class GuestBook {
   // The segments that have a list.
   Range listed() const { return {first_, first_ + lists_.size()}; }
   bool has_guests(std::uint32_t segment) const;
+  // Of a listed segment.
+  Charge charge_in(std::uint32_t segment) const { return lists_[segment % lists_.size()].charge; }
   // Of a listed segment: those guests for whose position there was a try.
   std::vector<Guests> report(
       std::uint32_t segment,
@@ -48,6 +57,7 @@ class GuestBook {
   struct List {
     GuestSeats seats;
     std::vector<SeatStretch> in_order;
+    Charge charge;
   };
 
   void update_list(std::uint32_t segment, bool may_drop);

@@ -245,6 +245,33 @@ Duration ReceiverPool::enter_guests(Batch& batch, const Turn& turn) const {
   return longest;
 }
 
+PlayedTurn ReceiverPool::review(const Turn& turn) const {
+  const auto was_there = [&](const ReceiverProcess& one) {
+    return one.fate_in(turn) == ReceiverProcess::Fate::kPresent;
+  };
+  if (!std::ranges::all_of(own(), was_there)) return {.was_away = true};
+  const auto is_in_time = [&](std::span<const ReceiverProcess> some, std::uint32_t position) {
+    const std::optional<PhoneResult> result =
+        some[position % some.size()].table().result(turn.segment, position / some.size());
+    return result && !result->is_garbled && result->outcome.cause != Cause::kMissed;
+  };
+  const GuestBook::Charge charge = book_->charge_in(turn.segment);
+  PlayedTurn played{.places = charge.own_places, .guests = charge.guests};
+  const std::uint32_t seats = settings_.assignment().seats(host_);
+  const HandoverOrder order(seats);
+  while (played.places_in_time < seats && is_in_time(own(), order.seat_at(played.places_in_time))) {
+    ++played.places_in_time;
+  }
+  if (std::ranges::all_of(for_guests(), was_there)) {
+    for (std::uint32_t position = 0; position < played.guests; ++position) {
+      if (is_in_time(for_guests(), position)) ++played.guests_in_time;
+    }
+  } else if (book_->has_guests(turn.segment)) {
+    played.guests = seating_.guests(turn.segment);
+  }
+  return played;
+}
+
 Duration ReceiverPool::add_to(Batch& batch, const Turn& turn, Instant now) {
   memory_watch_.struck_lately();
   Duration longest = enter_outcomes(batch, turn);

@@ -13,6 +13,7 @@
 #include "cluster/host/receivers/guest_book.h"
 #include "cluster/host/receivers/receiver_process.h"
 #include "cluster/host/receivers/starter.h"
+#include "cluster/standins/track_record.h"
 
 namespace layercast::inline host {
 
@@ -61,7 +62,9 @@ class ReceiverPool {
   Duration enter_outcomes(Batch& batch, const Turn& turn) const;
   // The same for its guests, in a run with stand-ins.
   Duration enter_guests(Batch& batch, const Turn& turn) const;
-  // Both, with all else that comes from the receivers. It ends the segment.
+  // Likewise only there: which seats were finished in time, as things stand.
+  PlayedTurn review(const Turn& turn) const;
+  // Its own and its guests, with all else that comes from the receivers. It ends the segment.
   Duration add_to(Batch& batch, const Turn& turn, Instant now);
   // Late guests are left out instead.
   void doubt_misses_if_paused(Batch& batch, Instant from, Instant to, bool host_paused) const;

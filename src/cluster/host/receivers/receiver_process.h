@@ -17,7 +17,7 @@ namespace layercast::inline host {
 
 class ReceiverProcess {
  public:
-  // What became of it in a turn, as a guest receiver.
+  // What became of it in a turn.
   enum class Fate : std::uint8_t { kPresent, kAway, kCrashed };
 
   // Keeps a reference to the scenario.

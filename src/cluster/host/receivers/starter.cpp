@@ -69,7 +69,7 @@ ByteSpan Starter::table_of(std::uint32_t receiver) const {
   return table_mapping_.bytes().subspan(receiver * table_bytes_, table_bytes_);
 }
 
-void Starter::start(std::span<const std::uint32_t> receivers) {
+void Starter::start(std::span<const std::uint32_t> receivers, bool is_a_trial) {
   ensure(!is_busy() && !receivers.empty() && receivers.size() <= roster_.entries.size());
   roster_.head = {.wanted = static_cast<std::uint32_t>(receivers.size())};
   for (std::size_t i = 0; i < receivers.size(); ++i) {
@@ -83,7 +83,8 @@ void Starter::start(std::span<const std::uint32_t> receivers) {
                               .roster = roster_memory_.get(),
                               .lanes = lanes_.get(),
                               .waves = waves_,
-                              .guest_tables = guest_table_memory_.get()};
+                              .guest_tables = guest_table_memory_.get(),
+                              .is_a_trial = is_a_trial};
   Launch launch{
       .program = program_,
       .arguments = invocation.arguments(),

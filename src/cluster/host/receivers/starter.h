@@ -42,8 +42,8 @@ class Starter {
   // Guest receivers are numbered after the run's `receivers_per_host`.
   ByteSpan table_of(std::uint32_t receiver) const;
 
-  // Not while it is busy. Throws MachineFailure if the machine refuses.
-  void start(std::span<const std::uint32_t> receivers);
+  // Not while it is busy. Throws MachineFailure if the machine refuses. See Invocation for a trial.
+  void start(std::span<const std::uint32_t> receivers, bool is_a_trial = false);
   // Until take_news() has seen the starter's end.
   bool is_busy() const { return process_.has_value(); }
   // Without waiting. Each receiver is told of once, and at the latest when it has ended.

@@ -10,12 +10,14 @@
 #include <cerrno>
 #include <cstdio>
 #include <cstring>
+#include <functional>
 #include <optional>
 #include <vector>
 
 #include "cluster/receiver/guest_receiver.h"
 #include "cluster/receiver/invocation.h"
 #include "cluster/receiver/lean_heap.h"
+#include "cluster/receiver/moments.h"
 #include "cluster/receiver/receiver.h"
 #include "cluster/receiver/roster.h"
 #include "cluster/receiver/shared_memory.h"
@@ -156,7 +158,11 @@ void start(std::span<char*> words) {
     lane.emplace(std::move(lanes), number / invocation.waves, settings.scenario.times(),
                  invocation.waves);
   }
-  Receiver receiver(settings, share, ring, table, invocation.waves, lane ? &*lane : nullptr);
+  CoreBookings cores;
+  const Clocks on_air{.book_core = std::bind_front(&CoreBookings::book, &cores),
+                      .free_core = std::bind_front(&CoreBookings::cancel, &cores)};
+  Receiver receiver(settings, share, ring, table, invocation.waves, lane ? &*lane : nullptr,
+                    invocation.is_a_trial ? Clocks::for_a_trial() : on_air);
 
   // Page faults near the first deadline would cost outcomes. On air, resuming comes first.
   const auto touch_memory = [&] {

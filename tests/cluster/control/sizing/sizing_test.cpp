@@ -1,12 +1,16 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <array>
+#include <numeric>
+
 #include "cluster/control/deal/local_run.h"
 #include "cluster/control/sizing/run_limits.h"
 #include "core/base/error.h"
 #include "core/base/random.h"
 #include "core/scenario/load.h"
 #include "core/scenario/source.h"
+#include "os/process.h"
 #include "results/format/report.h"
 #include "support/temporary_directory.h"
 
@@ -293,11 +297,64 @@ TEST(Sizing, TimesRealReceiversAndLeavesNoneBehind) {
           .scenario;
   const std::vector<Bytes> layers = read_layers(scenario, 7);
   const EncodedSegment segment(Planner(scenario).plan(1, 7, layers), layers);
-  const ReceiverCost cost = time_receivers(scenario, segment, 5, 0s);
+  const ReceiverCost cost = time_receivers(scenario, segment, {scenario, segment}, 5, 0s);
   EXPECT_GT(cost.block, 0s);
   EXPECT_GT(cost.start.fork, 0s);
   EXPECT_GT(cost.start.own, 0s);
   EXPECT_EQ(read_file("/proc/thread-self/children"), "");
+}
+
+// With repeats, the receivers would overrun each other until the trial's patience ends.
+TEST(Sizing, CountsNoRepeatsAsTheCostOfWaking) {
+  const TemporaryDirectory directory;
+  const Path file = directory.path() / "dear.toml";
+  write_file(file, R"(
+budget = 700
+spread_ms = 950
+coding.scheme = "plain"
+video.layer_packets = [600]
+group = [{ name = "stand", phones = 40, target_layer = 1, loss = 0 }]
+)");
+  const Scenario scenario = load_scenario({.file = file}).scenario;
+  const std::vector<Bytes> layers = read_layers(scenario, 0);
+  const EncodedSegment segment(Planner(scenario).plan(1, 0, layers), layers);
+  const std::vector<int> cpus = own_cpus();
+  keep_to({cpus.front()});
+  const Duration phone = time_dearest_phone(scenario, segment, Scratch::kLean);
+  const ReceiverCost cost = time_receivers(scenario, segment, {scenario, segment}, 40, 0s);
+  keep_to(cpus);
+  EXPECT_LT(cost.block, 5 * phone);
+}
+
+// A screen takes far longer than a listener, and the sample of every 100th phone meets none.
+TEST(Sizing, WeighsAFewDearPhonesThatItsSampleMisses) {
+  const TemporaryDirectory directory;
+  const Path file = directory.path() / "screens.toml";
+  write_file(file, R"(
+budget = 700
+spread_ms = 0
+coding.scheme = "plain"
+stream = [{ name = "sound", layer_packets = [1] }, { name = "picture", layer_packets = [600] }]
+group = [
+  { name = "north", phones = 3001, watches = "sound", target_layer = 1, loss = 0 },
+  { name = "screens", phones = 90, watches = "picture", target_layer = 1, loss = 0 },
+  { name = "south", phones = 3309, watches = "sound", target_layer = 1, loss = 0 },
+]
+)");
+  const Scenario scenario = load_scenario({.file = file}).scenario;
+  const std::vector<Bytes> layers = read_layers(scenario, 0);
+  const EncodedSegment segment(Planner(scenario).plan(1, 0, layers), layers);
+  const PhoneWeights weights(scenario, segment);
+
+  std::vector<std::uint32_t> all(scenario.phones());
+  std::iota(all.begin(), all.end(), 0);
+  EXPECT_NEAR(weights.of(all), scenario.phones(), 0.01);
+  const double of_a_screen = weights.of(std::array{3001U});
+  EXPECT_GT(of_a_screen, 20 * weights.of(std::array{0U}));
+
+  // The screens alone take that much, whatever the others do.
+  const Duration screen = time_dearest_phone(scenario, segment, Scratch::kAmple);
+  EXPECT_GT(time_segment(scenario, segment, weights, {64}).cpu * 6400, screen * 90 / 8);
 }
 
 TEST(Sizing, OnlySegmentsPastPlanAheadCostPlanningOnAir) {

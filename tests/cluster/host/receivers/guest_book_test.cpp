@@ -49,6 +49,19 @@ class GuestBookTest : public testing::Test {
   std::optional<GuestBook> book;
 };
 
+TEST_F(GuestBookTest, ChargesAHostOnlyWithWhatItHadEverSinceTheBlockWasPublished) {
+  open(100);
+  book->seat(5, seats_in({{1, {0, 10}}}), {});
+  book->seat(20, seats_in({{1, {0, 30}}}), {.first_unpublished = 1});
+  book->seat(15, seats_in({{1, {0, 25}}}), {.first_unpublished = 2});
+  using Counts = std::pair<std::uint32_t, std::uint32_t>;
+  std::vector<Counts> charges;
+  for (std::uint32_t segment = 0; segment < 3; ++segment) {
+    charges.emplace_back(book->charge_in(segment).own_places, book->charge_in(segment).guests);
+  }
+  EXPECT_THAT(charges, testing::ElementsAre(Counts(5, 0), Counts(15, 30), Counts(15, 25)));
+}
+
 TEST_F(GuestBookTest, ASegmentHasTheGuestsOfItsOpeningAndAllThatCameAfterEachInItsPlace) {
   for (std::uint64_t seed = 0; seed < 50; ++seed) {
     SCOPED_TRACE(seed);
