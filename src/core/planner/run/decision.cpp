@@ -111,7 +111,6 @@ Decision read_decision(const Setting& document, const Problem& problem) {
     policy.terms.push_back({terms["price"].number(kNotNegative), terms["aim"].number(kPositive),
                             terms["correction"].number(kPositive)});
   }
-  if (binding.empty() && !problem.promises().empty()) document["binding"].refuse("is missing");
   policy.codes = read_codes(document, problem);
   Decision decision{.min_budget = read_budget(document["min_budget"]),
                     .peak_budget = read_budget(document["peak_budget"]),
