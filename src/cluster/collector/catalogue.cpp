@@ -102,7 +102,7 @@ LinkHandlers Catalogue::handlers_for(Link& link) {
 }
 
 void Catalogue::accept(std::unique_ptr<Link> link) {
-  const Node* node = layout_.find(link->peer());
+  const Node* node = layout_.certified(link->peer());
   const bool is_operator = link->peer() == kOperator;
   const bool is_peer =
       node != nullptr && (node->role == RoleKind::kCollector || node->role == RoleKind::kTower);

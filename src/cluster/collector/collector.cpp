@@ -81,11 +81,6 @@ class Collector final : public Role {
         service, [this, accept](std::unique_ptr<Link> link) { (this->*accept)(std::move(link)); }));
   }
 
-  const Node* caller(const Link& link, RoleKind role) const {
-    const Node* node = context_.layout.find(link.peer());
-    return node != nullptr && node->role == role ? node : nullptr;
-  }
-
   void accept_giver(std::unique_ptr<Link> link) {
     const Node* node = context_.layout.certified(link->peer());
     const auto writer = node != nullptr ? writer_number(*node) : std::nullopt;
@@ -130,7 +125,8 @@ class Collector final : public Role {
 
   void accept_taker(std::unique_ptr<Link> link) {
     const bool is_operator = link->peer() == kOperator;
-    if (!is_operator && caller(*link, RoleKind::kCollector) == nullptr) return turn_away(*link);
+    if (!is_operator && context_.layout.certified(link->peer(), RoleKind::kCollector) == nullptr)
+      return turn_away(*link);
     if (!archive_.is_open() || (is_operator && !caught_up_)) return;  // It will dial again.
     const Duration period = is_operator ? kOperatorOfferPeriod : kCollectorOfferPeriod;
     callers_.push_back(std::make_unique<Giver>(context_.loop, archive_, std::move(link),

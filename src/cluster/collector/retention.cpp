@@ -37,8 +37,8 @@ Retention::Retention(const NodeContext& context)
     spdlog::warn("{}", unreadable.what());
   }
   service_ = context.network.serve(kService, [this, &context](std::unique_ptr<Link> link) {
-    const Node* node = context.layout.find(link->peer());
-    const bool is_collector = node != nullptr && node->role == RoleKind::kCollector;
+    const bool is_collector =
+        context.layout.certified(link->peer(), RoleKind::kCollector) != nullptr;
     if (is_collector || link->peer() == kOperator) adopt(std::move(link));
   });
   for (const Node& node : context.layout.with_role(RoleKind::kCollector)) {

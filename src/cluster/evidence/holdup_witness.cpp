@@ -37,8 +37,8 @@ HoldupWitness::HoldupWitness(Network& network, const Layout& layout, Heard heard
       service_(network.serve(kService, std::bind_front(&HoldupWitness::accept, this))) {}
 
 void HoldupWitness::accept(std::unique_ptr<Link> accepted) {
-  const Node* node = layout_.find(accepted->peer());
-  if (node == nullptr || node->role != RoleKind::kHost) return;
+  const Node* node = layout_.certified(accepted->peer(), RoleKind::kHost);
+  if (node == nullptr) return;
   links_.remove_if([](const auto& old) { return !old->is_open(); });
   Link& link = *links_.emplace_back(std::move(accepted));
   link.set_handlers({.received = [this, &link, host = node->index](std::string_view message) {

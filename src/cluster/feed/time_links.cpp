@@ -31,8 +31,7 @@ TimeLinks::TimeLinks(const NodeContext& context, KnownRun& run)
 }
 
 void TimeLinks::accept(std::unique_ptr<Link> link) {
-  const Node* node = context_.layout.find(link->peer());
-  const bool from_tower = node != nullptr && node->role == RoleKind::kTower;
+  const bool from_tower = context_.layout.certified(link->peer(), RoleKind::kTower) != nullptr;
   if (!from_tower && link->peer() != kOperator) {
     return refused_feed_links(context_.metrics).Increment();
   }

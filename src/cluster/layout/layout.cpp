@@ -63,6 +63,11 @@ const Node* Layout::certified(std::string_view name) const {
   return is_host ? host(number - 1) : find(name);
 }
 
+const Node* Layout::certified(std::string_view name, RoleKind role) const {
+  const Node* node = certified(name);
+  return node != nullptr && node->role == role ? node : nullptr;
+}
+
 void validate_place(const Node& node) {
   const bool in_pool = node.role == RoleKind::kHost && node.address.empty();
   if (!in_pool && kind_of_address(node.address) == AddressKind::kMalformed) {

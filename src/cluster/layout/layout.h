@@ -77,13 +77,14 @@ struct Layout {
   std::shared_ptr<LaterHosts> later_hosts;
 
   std::vector<Node> with_role(RoleKind role) const;
-  // Null if no node has the name.
+  // Null if no listed node has the name. It is for names that users give, never for a link's peer.
   const Node* find(std::string_view name) const;
 
-  // These two also know each host that may have been added, as one of a pool. So use them only on
+  // These three also know each host that may have been added, as one of a pool. So use them only on
   // the word of a certificate, or of a node that has seen one. Any thread may call them.
   const Node* host(std::uint32_t index) const;
   const Node* certified(std::string_view name) const;
+  const Node* certified(std::string_view name, RoleKind role) const;
   // Those that are listed, and the later ones up to the last that has said where it is.
   std::uint32_t hosts_heard_of() const;
 

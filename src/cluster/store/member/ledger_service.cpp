@@ -12,7 +12,7 @@ LedgerService::LedgerService(const NodeContext& context, Sync sync)
     : sync_(std::move(sync)),
       relay_(context),
       service_(context.network.serve(kLedgerService, [this, &context](std::unique_ptr<Link> link) {
-        const Node* node = context.layout.find(link->peer());
+        const Node* node = context.layout.certified(link->peer());
         const bool is_tower = node != nullptr && node->role == RoleKind::kTower;
         if (!is_tower && link->peer() != kOperator) {
           return refused_store_links(context.metrics).Increment();

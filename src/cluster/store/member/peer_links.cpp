@@ -20,7 +20,7 @@ PeerLinks::PeerLinks(const NodeContext& context, const std::function<void()>& ch
       self_(context.self.index),
       process_(random_id()),
       service_(context.network.serve(kService, [this, &context](std::unique_ptr<Link> link) {
-        const Node* node = context.layout.find(link->peer());
+        const Node* node = context.layout.certified(link->peer());
         if (node == nullptr || node->role != RoleKind::kStore) {
           return refused_store_links(context.metrics).Increment();
         }
