@@ -271,6 +271,7 @@ class RunCommand : public Command {
         .hosts = static_cast<std::uint32_t>(layout.with_role(RoleKind::kHost).size()),
         .planner_hint = planner.hint()};
     settings.receivers_per_host = std::min(receivers_per_host, settings.assignment().most_seats());
+    check_settings(settings);
     return settings;
   }
 

@@ -16,7 +16,7 @@
 
 namespace layercast::inline net {
 
-inline constexpr std::size_t kMaxMessageBytes = std::size_t{64} << 20;
+inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20;
 
 // A link that has heard nothing for this long closes. Idle links keep themselves alive.
 inline constexpr Duration kLinkTimeout = std::chrono::seconds(3);

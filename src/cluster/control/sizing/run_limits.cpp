@@ -6,6 +6,7 @@
 
 #include "cluster/control/sizing/capacity.h"
 #include "cluster/layout/layout.h"
+#include "cluster/net/network.h"
 #include "core/base/error.h"
 
 namespace layercast::inline control {
@@ -15,6 +16,9 @@ constexpr double kStoreDiskBytes = 130e6;  // etcd reserves two files for its lo
 
 // The smallest commit took about 3 ms with the store on its machine. No shorter segment was tried.
 constexpr std::uint32_t kQuickestCommitMs = 2;
+
+// The rest is for the deal, and for a tower's signature.
+static_assert(kMaxSettingsBytes + (16 << 20) <= kMaxMessageBytes);
 
 }  // namespace
 
@@ -40,6 +44,16 @@ void check_store(const Planner& planner, double most_bytes) {
       "the plans of this run would take {:.1f} GB in the store, whose limit is {:.0f} GB. Use at "
       "most {:.0f} segments",
       bytes / 1e9, most_bytes / 1e9, std::floor(segments * most_bytes / bytes)));
+}
+
+void check_settings(const RunSettings& settings, std::size_t most_bytes) {
+  const std::size_t bytes = serialize(settings).size();
+  if (bytes <= most_bytes) return;
+  throw BadInput(fmt::format(
+      "this scenario takes {:.0f} MB with its seats and traces, and a rehearsal's limit is {:.0f} "
+      "MB. "
+      "Use fewer seats or shorter traces, or `simulate`",
+      std::ceil(static_cast<double>(bytes) / 1e6), static_cast<double>(most_bytes) / 1e6));
 }
 
 void check_pace(const Scenario& scenario) {
