@@ -6,12 +6,6 @@
 #include "cluster/feed/timing.h"
 
 namespace layercast::inline evidence {
-namespace {
-
-// The links of a machine that was lost before it had reported have closed well before this.
-constexpr Duration kLastRoll = std::chrono::milliseconds(5500);
-
-}  // namespace
 
 SendLog::SendLog(const FeedSchedule& schedule, Instant now, std::uint32_t first_segment)
     : schedule_(schedule),

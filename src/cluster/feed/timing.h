@@ -31,6 +31,10 @@ inline constexpr Duration kProbation = std::chrono::seconds(5);
 // never quiet for so long.
 inline constexpr Duration kShortestCut = std::chrono::milliseconds(1500);
 
+// From a run's last deadline to the towers' last roll. The links of a machine that was lost before
+// it had reported have closed well before then.
+inline constexpr Duration kLastRoll = std::chrono::milliseconds(5500);
+
 // From one question about the run time to the next, once the time is known well.
 inline constexpr Duration kTimeQuestionGap = std::chrono::seconds(1);
 

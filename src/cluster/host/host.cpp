@@ -262,14 +262,24 @@ class Host final : public Role {
            heard().anybody() > hopeful_at_ + kLead / 2;
   }
 
+  // It has no batch to name them in. After its last, the towers' last roll still needs them.
+  bool names_its_children() const {
+    if (only_relays_) return true;
+    if (!run_ || !run_->is_over() || !feed_.clock()) return false;
+    const Instant now = BootClock::now();
+    const Scenario& scenario = run_->settings().scenario;
+    const Instant end = origin(now) + scenario.deadline_of(scenario.segments - 1);
+    return now < end + kLastRoll + kLead && !children_.between(now - kLead, now).empty();
+  }
+
   void tend_the_roll() {
-    if (!only_relays_ && !is_searching()) {
+    if (!names_its_children() && !is_searching()) {
       namings_.reset();
       roll_.reset();
     } else if (!roll_) {
       roll_.emplace(context_.network, context_.layout);
       namings_ = context_.loop.every(kSilence, [this] {
-        if (only_relays_) {
+        if (names_its_children()) {
           RangeSet named = feed_.take_children();
           named.add(Range::only(as_relaying(context_.self.index)));
           roll_->name(named);
@@ -456,7 +466,7 @@ class Host final : public Role {
   Instant hopeful_since_ = BootClock::now();
   Instant hopeful_at_ = hopeful_since_;
   Subscription looks_;
-  std::optional<RollLinks> roll_;  // While it only relays, or is searching.
+  std::optional<RollLinks> roll_;  // While it names its children, or is searching.
   Subscription namings_;
 };
 
