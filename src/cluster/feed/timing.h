@@ -31,6 +31,9 @@ inline constexpr Duration kProbation = std::chrono::seconds(5);
 // never quiet for so long.
 inline constexpr Duration kShortestCut = std::chrono::milliseconds(1500);
 
+// After a run's last deadline, a host has this long to seal before another run may take the air.
+inline constexpr Duration kTimeToSeal = std::chrono::seconds(1);
+
 // From a run's last deadline to the towers' last roll. The links of a machine that was lost before
 // it had reported have closed well before then.
 inline constexpr Duration kLastRoll = std::chrono::milliseconds(5500);

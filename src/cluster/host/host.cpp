@@ -17,6 +17,7 @@
 #include "cluster/evidence/feed_failures.h"
 #include "cluster/evidence/link_log.h"
 #include "cluster/feed/host_feed.h"
+#include "cluster/feed/protocol/known_run.h"
 #include "cluster/feed/timing.h"
 #include "cluster/host/farewell.h"
 #include "cluster/host/guest_desk.h"
@@ -92,7 +93,7 @@ class Host final : public Role {
             .most_receivers = run_ ? run_->most_to_restart() : 0,
             .trouble = is_deaf ? "it has no way to a tower" : reporter_.trouble(),
             .is_deaf = is_deaf,
-            .run_on_air = feed_.on_air()};
+            .run_on_air = on_air()};
   }
 
   void leave() override {
@@ -113,6 +114,13 @@ class Host final : public Role {
   }
 
  private:
+  // Its phones decode until after the last block.
+  std::optional<RunOnAir> on_air() const {
+    if (std::optional<RunOnAir> aired = feed_.on_air()) return aired;
+    if (!run_ || !run_->has_begun() || run_->is_over()) return std::nullopt;
+    return run_at_segment(run_->settings(), run_->first_unsealed());
+  }
+
   // In this boot.
   Instant first_try() const {
     return start_.failed_for > Duration::zero() ? start_.failed_from : start_.at;

@@ -76,7 +76,8 @@ struct RoleStatus {
   std::string trouble;
   // Its only trouble is that it does not hear a tower, if it is a host, or else enough members.
   bool is_deaf = false;
-  // Once it knows that its run is on air. A member's or host's serves while no tower can say.
+  // Once it knows that its run is on air. A member's serves while no tower can say. So does a
+  // host's, which also lasts until it has sealed the last segment.
   std::optional<RunOnAir> run_on_air;
   // A tower's: its run has yet to begin, and its operator is there to begin it.
   std::optional<RunOnAir> run_to_come;
@@ -84,6 +85,8 @@ struct RoleStatus {
   bool stopped = false;
   // A member's: the run that it knows to be past its last block.
   RunId finished_run = 0;
+  // A tower's: hosts may have yet to seal the last segment of its run.
+  bool awaits_seals = false;
 };
 
 // From the request to end. It is less than a supervisor waits.

@@ -61,9 +61,10 @@ class Tower : public Role {
                       .highest_serial = highest_serial_,
                       .on_air = run_.under_way(now) || is_finding_the_time(now),
                       .run_on_air = run_.on_air(now),
-                      .stopped = run_.fixed() && run_.fixed()->settings.blank};
+                      .stopped = run_.fixed() && run_.fixed()->settings.blank,
+                      .awaits_seals = run_.awaits_seals(now)};
     if (run_.fixed() && !run_.clock() && time_links_.has_operator()) {
-      status.run_to_come = run_.fixed()->at_segment(0);
+      status.run_to_come = run_at_segment(run_.fixed()->settings, 0);
     }
     if (now - watcher_.heard_at() >= kLinkTimeout) {
       status.trouble = "it does not hear the store";

@@ -44,8 +44,17 @@ bool towers_know_better(std::span<const NodeState> nodes, RunId run) {
   return std::ranges::any_of(nodes, [run](const NodeState& state) {
     const RoleStatus& tower = state.status;
     return state.node.role == RoleKind::kTower && state.reachable && tower.run != 0 &&
-           (tower.run != run || tower.airing.next_slot > 0);
+           (tower.run != run || (tower.airing.next_slot > 0 && !tower.awaits_seals));
   });
+}
+
+bool may_an_unheard_host_play(std::span<const NodeState> nodes) {
+  return std::ranges::any_of(
+             nodes,
+             [](const NodeState& state) { return state.reachable && state.status.awaits_seals; }) &&
+         std::ranges::any_of(nodes, [](const NodeState& state) {
+           return state.node.role == RoleKind::kHost && !state.reachable;
+         });
 }
 
 AirTaken refusal_for(const AirHolder& holder, std::chrono::system_clock::time_point now) {

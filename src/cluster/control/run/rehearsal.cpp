@@ -280,6 +280,7 @@ class Rehearsal {
       return highest >= serial;
     };
     await(can_tell, BootClock::now() + 2 * kLinkTimeout);
+    await([this] { return !may_an_unheard_host_play(monitor_.nodes()); }, Instant::max());
   }
 
   // A run's faults may hold every node that could speak of it. Their supervisors know its end.

@@ -85,6 +85,7 @@ void drop_what_other_roles_say(RoleKind role, wire::NodeStatus& status) {
     status.clear_highest_serial();
     status.clear_on_air();
     status.clear_stopped();
+    status.clear_awaits_seals();
     status.clear_run_to_come();
   }
   if (role == RoleKind::kCollector) status.clear_run_on_air();
@@ -137,6 +138,7 @@ void StatusService::publish() {
   message.set_finished_run(status.finished_run);
   message.set_trouble(status.trouble);
   message.set_stopped(status.stopped);
+  message.set_awaits_seals(status.awaits_seals);
   if (status.run_on_air) *message.mutable_run_on_air() = run_message(*status.run_on_air);
   if (status.run_to_come) *message.mutable_run_to_come() = run_message(*status.run_to_come);
   for (const Range range : status.airing.sent.ranges()) {
@@ -250,6 +252,7 @@ void StatusMonitor::hear(NodeState& state, std::string_view message) {
   now.status.trouble = heard.trouble();
   now.status.finished_run = heard.finished_run();
   now.status.stopped = heard.stopped();
+  now.status.awaits_seals = heard.awaits_seals();
   if (heard.has_run_on_air()) now.status.run_on_air = run_in(heard.run_on_air());
   if (heard.has_run_to_come()) now.status.run_to_come = run_in(heard.run_to_come());
   now.trial = {heard.trial().run(), heard.trial().obstacle(), heard.trial().most_receivers()};

@@ -13,7 +13,7 @@ FixedRun::FixedRun(RunSettings given, std::string signed_text)
       settings_text(std::move(signed_text)),
       schedule(settings.scenario) {}
 
-RunOnAir FixedRun::at_segment(std::uint32_t segment) const {
+RunOnAir run_at_segment(const RunSettings& settings, std::uint32_t segment) {
   const Scenario& scenario = settings.scenario;
   return {scenario.name, segment, scenario.segments, scenario.segment_ms, settings.owner};
 }
@@ -46,7 +46,13 @@ bool KnownRun::under_way(Instant now) const {
 
 std::optional<RunOnAir> KnownRun::on_air(Instant now) const {
   if (!under_way(now)) return std::nullopt;
-  return fixed_->at_segment(fixed_->schedule.segment_of(oldest_useful(now)));
+  return run_at_segment(fixed_->settings, fixed_->schedule.segment_of(oldest_useful(now)));
+}
+
+bool KnownRun::awaits_seals(Instant now) const {
+  if (!clock()) return false;
+  const Scenario& scenario = fixed_->settings.scenario;
+  return clock()->at_least(now) < scenario.deadline_of(scenario.segments - 1) + kTimeToSeal;
 }
 
 bool KnownRun::needs_seconding(Instant now) const {

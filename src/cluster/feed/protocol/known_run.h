@@ -21,11 +21,11 @@
 
 namespace layercast::inline feed {
 
+RunOnAir run_at_segment(const RunSettings& settings, std::uint32_t segment);
+
 // A run's fixed facts. Any thread may read them.
 struct FixedRun {
   FixedRun(RunSettings given, std::string signed_text);
-
-  RunOnAir at_segment(std::uint32_t segment) const;
 
   RunSettings settings;
   std::string settings_text;  // Signed by a tower.
@@ -63,6 +63,8 @@ class KnownRun {
   // The time is known, and the last block has not ended.
   bool under_way(Instant now) const;
   std::optional<RunOnAir> on_air(Instant now) const;
+  // The time is known, and hosts have yet to have their time for sealing after the last deadline.
+  bool awaits_seals(Instant now) const;
 
   // Takes the settings if their serial is higher, and forgets the old run's time. It is for towers,
   // and for what the store gave them: they sign it.
