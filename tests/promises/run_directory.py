@@ -192,6 +192,8 @@ class Batch:
     # When it was sealed, no other clock had confirmed that it was on time.
     unconfirmed: bool = False
     guests: tuple[Guests, ...] = ()
+    # By seat: its host began it and was late, whichever cause it has.
+    late: NDArray[np.bool_] | bool = False
 
     @staticmethod
     def unseal(host: int, incarnation: int, report: bytes) -> "Batch":
@@ -204,15 +206,16 @@ class Batch:
         lacked_slots = bool(sealed.missing_slots.runs)
         plans = list(sealed.plans_heard)
         flags = sealed.overdue, sealed.is_draft, sealed.stands_for_a_gap
-        crashed, unplayed = np.zeros((2, len(layers)), np.bool_)
+        crashed, unplayed, late = np.zeros((3, len(layers)), np.bool_)
         crashed[_members(sealed.crashed_seats)] = True
         unplayed[seats_at(_members(sealed.unplayed_places), len(layers))] = True
+        late[_members(sealed.late_seats)] = True
         guests = tuple(map(Guests.unseal, sealed.guests))
         seats = causes, crashed, unplayed
         own = Batch(host, incarnation, layers, absent, plans, lacked_slots, *flags, *seats)
         excuse, zone = bool(sealed.excuse), bool(sealed.silent_collectors)
         own = replace(own, claims_an_excuse=excuse, claims_a_zone=zone, guests=guests)
-        return replace(own, unconfirmed=sealed.HasField("unconfirmed"))
+        return replace(own, unconfirmed=sealed.HasField("unconfirmed"), late=late)
 
 
 def _unsigned(number: int) -> int:

@@ -12,6 +12,7 @@
 #include "cluster/host/sealing.h"
 #include "cluster/receiver/timetable.h"
 #include "results/evidence/host_clocks.h"
+#include "results/outcomes/precedence.h"
 
 namespace layercast::inline host {
 namespace {
@@ -449,6 +450,7 @@ void HostRun::seal(std::uint32_t segment, Instant now) {
   batch.slowest_resume = std::max(batch.slowest_resume, std::exchange(segments_to_resume_, 0));
   note_absences(batch, turn);
   if (!is_sure_of_guests(batch, turn)) batch.guests.clear();
+  if (settings_.stand_ins && (lost > 0 || !batch.missing_slots.empty())) note_late_tries(batch);
   if (lost > 0) blame_the_feed(batch, lost);
   seals_.note(segment, now, timeliness_.time_to_spare(segment, origin));
   timeliness_.add_to(batch, handlers_.readings(), now);

@@ -25,6 +25,8 @@ class Absences {
   // For each host.
   const std::vector<Gaps>& gaps() const { return gaps_; }
 
+  const HostClocks& clocks() const { return clocks_; }
+
   // See find_slow_resumes().
   const std::map<std::uint32_t, std::uint32_t>& slow_resumes() const { return slow_resumes_; }
 

@@ -51,6 +51,8 @@ HostClocks::HostClocks(const RunSettings& settings, const Holdings& holdings,
     if (!record.mark && record.previous && record.previous->death == Death::kKilled) {
       killed_.emplace(record.host, record.previous->id);
     }
+    if (!record.mark && record.previous)
+      predecessors_[{record.host, record.id}] = record.previous->id;
     if (!record.mark) continue;
     const Incarnation::Mark& mark = *record.mark;
     if (mark.end && mark.end->death == Death::kKilled) killed_.emplace(record.host, mark.end->id);
@@ -63,6 +65,37 @@ HostClocks::HostClocks(const RunSettings& settings, const Holdings& holdings,
   }
   for (const HostReading& one : readings) readings_[{one.host, one.boot}].push_back(one.reading);
   for (auto& [clock, own] : readings_) std::ranges::sort(own, {}, &ClockReading::at);
+}
+
+bool HostClocks::has_a_sure_layer(const Batch& batch) const {
+  const auto frozen = frozen_.find({batch.host, batch.incarnation});
+  return has_a_layer(batch) && is_confirmed(batch) &&
+         (frozen == frozen_.end() || !frozen->second.contains(batch.segment));
+}
+
+bool HostClocks::follows(const Batch& later, const Batch& earlier) const {
+  std::set<IncarnationId> passed;
+  for (auto step = predecessors_.find({later.host, later.incarnation});
+       step != predecessors_.end() && passed.insert(step->second).second;
+       step = predecessors_.find({later.host, step->second})) {
+    if (step->second == earlier.incarnation) return true;
+  }
+  return false;
+}
+
+void HostClocks::expose_wrong_clocks(std::span<Batch> batches) const {
+  if (predecessors_.empty()) return;
+  std::multimap<std::uint32_t, const Batch*> by_host;
+  for (const Batch& batch : batches) by_host.emplace(batch.host, &batch);
+  for (Batch& batch : batches) {
+    if (batch.format <= kFormatOfFirstStandIns || by_host.count(batch.host) == 1) continue;
+    const auto [first, last] = by_host.equal_range(batch.host);
+    const bool is_refuted = std::any_of(first, last, [&](const auto& entry) {
+      const Batch& other = *entry.second;
+      return (follows(batch, other) || follows(other, batch)) && has_a_sure_layer(other);
+    });
+    if (is_refuted && !has_a_sure_layer(batch)) batch.stands_for_a_gap = true;
+  }
 }
 
 void HostClocks::note_freeze(Batch& batch) const {

@@ -43,6 +43,11 @@ class HostClocks {
   // Either loses its guests, as does a batch that is not confirmed.
   void note_freeze(Batch& batch) const;
 
+  // Of one segment. Processes of one disk follow each other, and none plays a segment that began
+  // before it did. So if one has a confirmed layer, any other went by a wrong clock, and its
+  // batch only stands for a gap.
+  void expose_wrong_clocks(std::span<Batch> batches) const;
+
   bool is_confirmed(const Batch& batch) const;
   // Otherwise its phones lose their layers, and the present ones are kInDoubt. Those that finished
   // at their target or above are absent instead if their host never got a reading again, because it
@@ -56,6 +61,9 @@ class HostClocks {
   CollectorSet collectors_silent_after(const Batch& batch) const;
 
  private:
+  bool has_a_sure_layer(const Batch& batch) const;
+  // Whether the first's process ran on the second's disk, at some time after it.
+  bool follows(const Batch& later, const Batch& earlier) const;
   TowerSet towers_outlasting(std::uint32_t segment) const;
   std::span<const ClockReading> readings_after(const Batch& batch) const;
   Absence what_kept_readings_from(const Batch& batch, bool is_cut_off) const;
@@ -66,6 +74,7 @@ class HostClocks {
   std::map<std::pair<std::uint32_t, IncarnationId>, RangeSet> frozen_;
   std::map<std::pair<std::uint32_t, IncarnationId>, RangeSet> sealed_ahead_;
   std::set<std::pair<std::uint32_t, IncarnationId>> killed_;
+  std::map<std::pair<std::uint32_t, IncarnationId>, IncarnationId> predecessors_;
   // By host, incarnation and segment: see Incarnation::Mark::Unanswered.
   std::map<std::tuple<std::uint32_t, IncarnationId, std::uint32_t>, CollectorSet> unanswered_;
   // By host and boot, oldest first.

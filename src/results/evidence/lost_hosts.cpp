@@ -122,7 +122,7 @@ class Inquest {
 
   // `own` are the host's records.
   Silence look_into(std::uint32_t host, Range segments, std::span<const Incarnation> own) {
-    Silence silence{.segments = segments};
+    Silence silence{.segments = segments, .sealed = unsaved_[host].shared_with(RangeSet(segments))};
     for (const Incarnation& record : own) {
       if (record.previous && record.previous->death != Death::kKilled) {
         note_end(*record.previous, own, silence);
@@ -163,8 +163,7 @@ class Inquest {
     silence.has_forgotten_end = forgotten_.contains(segments.begin) &&
                                 (has_vanished || may_have_returned(host, silence, is_unheard));
     silence.follows_a_goodbye = silence.death == Death::kKilled &&
-                                after_its_end.contains(segments.begin) &&
-                                unsaved_[host].shared_with(RangeSet(segments)).empty();
+                                after_its_end.contains(segments.begin) && silence.sealed.empty();
     return silence;
   }
 
@@ -416,6 +415,14 @@ bool LostHosts::may_have_played(std::uint32_t host, std::uint32_t segment) const
   if (found == silences_.end()) return false;
   const Silence& last = found->second.back();
   return last.is_still_fed && !last.is_final && segment >= last.segments.begin;
+}
+
+bool LostHosts::is_known_to_have_played(std::uint32_t host, std::uint32_t segment) const {
+  const auto found = silences_.find(host);
+  return format_ > kFormatOfFirstStandIns && found != silences_.end() &&
+         std::ranges::any_of(found->second, [segment](const Silence& silence) {
+           return silence.sealed.contains(segment);
+         });
 }
 
 std::set<std::uint32_t> LostHosts::awaited() const {

@@ -69,6 +69,8 @@ struct Silence {
   bool is_taken_over = false;
   // In place of that: it still read the feed at the end, so only its reports are held up.
   bool is_still_fed = false;
+  // Those that it sealed, by its parents' word.
+  RangeSet sealed;
   // It begins just where a process that said goodbye ended, and no parent knows of a later batch.
   bool follows_a_goodbye = false;
 };
@@ -89,6 +91,8 @@ class LostHosts {
 
   // Beside its stand-ins, and its late tries would go before their decodes.
   bool may_have_played(std::uint32_t host, std::uint32_t segment) const;
+  // The same, but a parent knows that there was a batch.
+  bool is_known_to_have_played(std::uint32_t host, std::uint32_t segment) const;
 
   // The hosts that are still expected to report.
   std::set<std::uint32_t> awaited() const;

@@ -44,6 +44,7 @@ SegmentOutcomes Rulings::on(std::uint32_t segment, SegmentClaims claims,
   earlier.erase(earlier.lower_bound(kOldestFormatOfTodaysRule), earlier.end());
   const std::uint32_t budget = settings_.scenario.budget;
   settle_drafts(claims.batches);
+  absences_.clocks().expose_wrong_clocks(claims.batches);
   // Before the weighing, in which they would pass for hosts that listened in vain.
   const std::vector<Batch> false_gaps = extract_false_gaps(claims.batches);
   WhileDown while_down;
@@ -89,10 +90,10 @@ void Rulings::add_lost_hosts(const Sightings& seen, WhileDown while_down,
     HostOutcomes& host = outcomes.hosts[index];
     if (!host.seats.empty()) continue;
     const std::optional<WhileDown> ruled = lost_->rule(index, outcomes.segment, seen, while_down);
-    if (!ruled) {
-      host.is_awaited = lost_->may_have_played(index, outcomes.segment);
-      continue;
-    }
+    host.is_awaited = (!ruled && lost_->may_have_played(index, outcomes.segment)) ||
+                      (seen.stood_in_for.contains(index) &&
+                       lost_->is_known_to_have_played(index, outcomes.segment));
+    if (!ruled) continue;
     host.seats.assign(settings_.assignment().seats(index), ruled->outcome);
     host.doubt = ruled->doubt;
     host.is_lost = true;

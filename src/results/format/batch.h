@@ -253,6 +253,9 @@ struct Batch {
   // In its HandoverOrder, those of its own phones that it could not carry, and never began. They
   // are kMissed.
   RangeSet unplayed_places;
+  // Those that it began while they were present, and that were late, whatever cause they were then
+  // given. Only where a stand-in may play them too, and the feed had cost them slots or time.
+  RangeSet late_seats;
   std::vector<Guests> guests;  // By home, in order.
 
   // The slots of the segment's block that had not come by its end.
@@ -403,6 +406,8 @@ struct SendRecord {
   RangeSet children;
   // ...and the nodes that had one to a collector.
   Roll roll;
+  // That of the slots which it sent. It outlives the plan, even if no host heard them.
+  std::optional<PlanDigest> plan;
 
   int format = kReportFormat;
 

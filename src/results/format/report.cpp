@@ -216,6 +216,7 @@ Batch unseal_batch(const Report& report) {
       .outcomes = unpack_outcomes(sealed),
       .plans_heard = {sealed.plans_heard().begin(), sealed.plans_heard().end()},
       .unplayed_places = from_stored(sealed.unplayed_places()),
+      .late_seats = from_stored(sealed.late_seats()),
       .guests = unpack_guests(sealed),
       .missing_slots = from_stored(sealed.missing_slots()),
       .excuse = unpack_excuse(sealed),
@@ -266,6 +267,7 @@ SendRecord unseal_send_record(const Report& report) {
           from_stored(sealed.blind_slots()),
           from_stored(sealed.children()),
           unpack(sealed.roll()),
+          sealed.has_plan() ? std::optional(sealed.plan()) : std::nullopt,
           format_of(report)};
 }
 
@@ -350,6 +352,7 @@ Report seal(const Batch& batch) {
   if (!batch.unplayed_places.empty()) {
     *sealed.mutable_unplayed_places() = to_stored(batch.unplayed_places);
   }
+  if (!batch.late_seats.empty()) *sealed.mutable_late_seats() = to_stored(batch.late_seats);
   for (const Guests& guests : batch.guests) pack(guests, *sealed.add_guests());
   if (!batch.missing_slots.empty())
     *sealed.mutable_missing_slots() = to_stored(batch.missing_slots);
@@ -400,6 +403,7 @@ Report seal(const SendRecord& record) {
   if (!record.blind_slots.empty()) *sealed.mutable_blind_slots() = to_stored(record.blind_slots);
   *sealed.mutable_children() = to_stored(record.children);
   pack(record.roll, *sealed.mutable_roll());
+  if (record.plan) sealed.set_plan(*record.plan);
   return wrap({record.run, record.writer, record.incarnation, record.segment},
               sealed.SerializeAsString(), record.format);
 }

@@ -33,7 +33,7 @@ struct HostOutcomes {
   Doubt doubt = Doubt::kNone;
   // They rest on others' word that the host was lost.
   bool is_lost = false;
-  // It owes its own batch, even if stand-ins have reported every seat.
+  // It owes its own batch, even if stand-ins or others' word account for every seat.
   bool is_awaited = false;
   // Every seat is reported and unharmed, so who looks for harm can pass over them.
   bool is_known_unharmed = false;
@@ -80,6 +80,8 @@ struct SegmentOutcomes {
   std::set<PlanDigest> plans_heard;
   Measurements measurements;
   bool of_earlier_release = false;
+  // A stand-in and another host both decoded some phone in time, with different results.
+  bool has_differing_decodes = false;
 
   // What a batch tells of its process, whether or not its outcomes count.
   void add_figures_of(const Batch& batch);

@@ -4,8 +4,8 @@
 //
 // The order is total, so the outcome is a pure function of the set of reports. It guarantees that:
 //
-// - nothing improves on the home's try if that was late or crashed, and nothing else undoes a
-// timely decode;
+// - nothing improves on the home's try if that was late or crashed;
+// - nothing else undoes a timely decode, and no guest lowers its home's;
 // - no reported miss becomes an absence.
 #pragma once
 
@@ -17,11 +17,11 @@ namespace layercast::inline results {
 
 // The first goes before all others.
 enum class Standing : std::uint8_t {
-  // Its home played it with the whole block, and it was late or crashed.
+  // It was present, and its home began it and was late, or crashed on the whole block.
   kSpent,
   // The radio alone decided how far it got, by a clock that others confirm.
   kSure,
-  // It was present, and had no fair try: it lacked slots, lay in a crash's gap or was never begun.
+  // It was present, and had no fair try: it ran out of slots, lay in a gap or was never begun.
   // Or it was late or crashed as a guest, which gets only the time that is left over.
   kUntried,
   kInDoubt,
@@ -39,14 +39,22 @@ struct Contender {
   bool is_guest = false;
   std::uint32_t host = 0;
   IncarnationId incarnation = 0;
+  int format = kReportFormat;
 };
+
+// Fills in Batch::late_seats. The outcomes must still have the causes that the receivers gave.
+void note_late_tries(Batch& batch);
 
 // Both are for a batch that the rules of evidence have judged.
 Contender home_contender(const Batch& batch, std::uint32_t seat);
 Contender guest_contender(std::uint32_t host, IncarnationId incarnation, Outcome outcome,
-                          bool has_crashed);
+                          bool has_crashed, int format);
 
-// Of equal standing, the lower layer goes first, then the home, and then the lower host.
+// Of equal standing, the lower layer goes first, then the home, and then the lower host. After
+// kFormatOfFirstStandIns, a sure home goes before any guest, and the untried keep their best layer.
 bool goes_before(const Contender& one, const Contender& other);
+
+// The radio alone decided both, and yet their layers differ. So one of the two hosts is faulty.
+bool contradict(const Contender& one, const Contender& other);
 
 }  // namespace layercast::inline results

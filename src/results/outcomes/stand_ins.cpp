@@ -12,7 +12,7 @@ StandIns::StandIns(PhoneAssignment assignment, std::span<const Batch> batches)
       continue;
     }
     for (const Guests& guests : batch.guests) {
-      homes_[guests.home].visits.push_back({BatchId::of(batch), guests});
+      homes_[guests.home].visits.push_back({BatchId::of(batch), batch.format, guests});
     }
   }
   for (const Batch& batch : batches) {
@@ -24,7 +24,8 @@ StandIns::StandIns(PhoneAssignment assignment, std::span<const Batch> batches)
 
 void StandIns::apply(SegmentOutcomes& outcomes) const {
   for (const auto& [number, home] : homes_) {
-    apply(home, assignment_.seats(number), outcomes.hosts[number]);
+    outcomes.has_differing_decodes |=
+        apply(home, assignment_.seats(number), outcomes.hosts[number]);
   }
 }
 
@@ -41,16 +42,19 @@ std::vector<Contender> StandIns::own_contenders(const Home& home, const HostOutc
   return contenders;
 }
 
-void StandIns::apply(const Home& home, std::uint32_t seats, HostOutcomes& host) {
+bool StandIns::apply(const Home& home, std::uint32_t seats, HostOutcomes& host) {
   const bool was_unreported = host.seats.empty();
   host.seats.resize(seats, kWhileDown);
   std::vector<Contender> firsts = own_contenders(home, host);
   std::vector<bool> guest_crashed(seats);
+  bool differ = false;
   for (const Visit& visit : home.visits) {
     const BatchId batch = visit.batch;
     visit.guests.for_each(seats, [&](std::uint32_t seat, Outcome outcome, bool has_crashed) {
       if (batch.is_draft && outcome.cause == Cause::kMissed) return;  // It may have had time left.
-      const Contender guest = guest_contender(batch.host, batch.incarnation, outcome, has_crashed);
+      const Contender guest =
+          guest_contender(batch.host, batch.incarnation, outcome, has_crashed, visit.format);
+      differ = differ || contradict(guest, firsts[seat]);
       if (!goes_before(guest, firsts[seat])) return;
       firsts[seat] = guest;
       guest_crashed[seat] = has_crashed;
@@ -70,6 +74,7 @@ void StandIns::apply(const Home& home, std::uint32_t seats, HostOutcomes& host) 
     host.doubt = Doubt::kNone;
   }
   if (was_unreported) host.unreport_gap();
+  return differ;
 }
 
 }  // namespace layercast::inline results

@@ -25,6 +25,7 @@ class StandIns {
  private:
   struct Visit {
     BatchId batch;
+    int format = kReportFormat;
     Guests guests;
   };
   struct Home {
@@ -33,7 +34,8 @@ class StandIns {
   };
 
   static std::vector<Contender> own_contenders(const Home& home, const HostOutcomes& host);
-  static void apply(const Home& home, std::uint32_t seats, HostOutcomes& host);
+  // Returns whether two timely decodes of one phone differ.
+  static bool apply(const Home& home, std::uint32_t seats, HostOutcomes& host);
 
   PhoneAssignment assignment_;
   std::map<std::uint32_t, Home> homes_;

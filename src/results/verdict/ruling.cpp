@@ -34,6 +34,12 @@ Sentences conflicts(const RunSettings& /*settings*/, const Verdict& verdict) {
                       describe(verdict.damage.conflicting_segments, "segment"))};
 }
 
+Sentences differing_decodes(const RunSettings& /*settings*/, const Verdict& verdict) {
+  if (verdict.differing_decodes.empty()) return {};
+  return {fmt::format("Two hosts decoded the same phone in time, and got different layers, in {}.",
+                      describe(verdict.differing_decodes, "segment"))};
+}
+
 Sentences slow_resume(const RunSettings& /*settings*/, const Verdict& verdict) {
   if (verdict.slowest_resume <= kResumeSegments) return {};
   return {fmt::format("A process of {} took {} segments to resume, and {} are allowed.",
@@ -339,6 +345,7 @@ struct Rule {
 
 constexpr std::array kRules{Rule{"two_plans", two_plans, Ruling::kBroken},
                             Rule{"conflict", conflicts, Ruling::kBroken},
+                            Rule{"conflict", differing_decodes, Ruling::kBroken},
                             Rule{"slow_resume", slow_resume, Ruling::kBroken},
                             Rule{"unreported", silent_hosts, Ruling::kIncomplete},
                             Rule{"short_group", short_groups, Ruling::kBroken},

@@ -37,6 +37,7 @@ class Evidence {
       verdict_.lacks_plans |= !outcomes.of_earlier_release;
     }
     if (plans.size() > 1) verdict_.two_plans.add(segment);
+    if (outcomes.has_differing_decodes) verdict_.differing_decodes.add(segment);
 
     const PhoneAssignment assignment = run_.settings().assignment();
     bool all_absent = true;

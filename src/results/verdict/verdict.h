@@ -80,6 +80,12 @@ struct Verdict {
   std::map<Doubt, std::map<std::uint32_t, RangeSet>> doubts;
   // The segments for which two plans were heard, or one that is not the stored one.
   RangeSet two_plans;
+  // See SegmentOutcomes::has_differing_decodes.
+  RangeSet differing_decodes;
+  // A copying of reports into the directory began, and has not ended.
+  bool is_partly_copied = false;
+  // See Rulings::unwitnessed().
+  RangeSet unwitnessed;
   // Those that were heard, but whose plan is not in the directory.
   RangeSet no_stored_plan;
   // The run is over, and those leave its promise of one plan unchecked. Earlier releases let them
@@ -123,13 +129,13 @@ struct Verdict {
 // that applies decides:
 //
 // 1. kBroken for what no later report could mend: two plans for a segment, two batches under one
-//    key, or a host or receiver that was too slow to resume.
-// 2. kIncomplete while any outcome is unreported.
+//    key, two timely decodes that differ, or a host or receiver that was too slow to resume.
+// 2. kIncomplete while any outcome is unreported, or a fetch has not ended.
 // 3. kBroken if a group reached its target less often than promised, leaving out the misses that
 //    are in doubt.
 // 4. kIncomplete if a group falls short only by those, or was never present, or a segment that was
 //    heard has no stored plan, or another command lifted a fault, or may have. So it is if a
-//    group falls short only with its replays.
+//    group falls short only with its replays, or the towers' word on a host's time away is lacking.
 Verdict compute_verdict(const RunDirectory& run, Extent extent = Extent::kWholeRun,
                         const Progress& progress = no_progress);
 
