@@ -52,6 +52,13 @@ bool Mirror::has_all() const { return collectors_copied() >= kCopiesToAcknowledg
 
 bool Mirror::has_all_of_three() const { return collectors_copied() == kCollectors; }
 
+bool Mirror::has_all_on_offer() const {
+  return collectors_copied() > 0 &&
+         std::ranges::all_of(collectors_, [this](const std::unique_ptr<Taker>& collector) {
+           return collector->peer_holds().without(archive_.held()).empty();
+         });
+}
+
 bool Mirror::is_offered() const {
   return std::ranges::any_of(collectors_, [this](const std::unique_ptr<Taker>& collector) {
     return collector->peer_holds().runs.contains(run_);

@@ -37,6 +37,8 @@ class Mirror {
   // The same of all three. Any two may lack a report that was acknowledged: one may have a new
   // disk.
   bool has_all_of_three() const;
+  // Whether some collector has said what it holds, and nothing that any has offered is lacking.
+  bool has_all_on_offer() const;
   // Whether any collector has some of the run.
   bool is_offered() const;
   // Whether it is still receiving what a collector held when it was reached.

@@ -328,6 +328,34 @@ std::map<std::uint32_t, RangeSet> unreported_segments(const ReportStore& store,
   return unreported;
 }
 
+RangeSet unwitnessed_gaps(const RunSettings& settings, const Holdings& holdings,
+                          std::span<const Incarnation> records) {
+  const Scenario& scenario = settings.scenario;
+  const RangeSet all({0, scenario.segments});
+  std::uint64_t reach = 0;
+  std::vector<RangeSet> reported(settings.hosts);
+  for (const auto& [writer, held] : holdings) {
+    const RangeSet segments = held.shared_with(all);
+    if (writer.first < settings.hosts) reported[writer.first].add(segments);
+    if (writer.first >= kFirstTowerWriter && !segments.empty()) {
+      reach = std::max(reach, segments.ranges().back().end);
+    }
+  }
+  for (const Incarnation& record : records) {
+    if (record.host >= kFirstTowerWriter)
+      reach = std::max<std::uint64_t>(reach, record.first_segment);
+  }
+  if (reach >= scenario.segments) return {};
+  // A tower records a segment up to the lead before that ends.
+  const std::uint64_t ahead = (kLead + settings.head_start()) / scenario.times().frame_length();
+  const RangeSet beyond({reach - std::min(reach, ahead), scenario.segments});
+  RangeSet gaps;
+  for (std::uint32_t host = 0; host < settings.hosts; ++host) {
+    if (settings.assignment().seats(host) > 0) gaps.add(beyond.without(reported[host]));
+  }
+  return gaps;
+}
+
 bool awaits_stand_ins(const Holdings& holdings, const RunSettings& settings) {
   if (!settings.stand_ins) return false;
   std::map<std::uint32_t, bool> has_finished;

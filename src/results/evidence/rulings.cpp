@@ -21,6 +21,9 @@ Rulings::Rulings(const RunSettings& settings, const Holdings& holdings,
     lost_.emplace(settings, holdings, records.incarnations, absences_.gaps(),
                   [&](std::uint32_t segment) { return consult(segment).towers.sightings; });
   }
+  if (!formats_.empty() && *formats_.begin() > kFormatOfFirstStandIns) {
+    unwitnessed_ = unwitnessed_gaps(settings, holdings, records.incarnations);
+  }
   const bool heeds_starts = format_of_run(records.incarnations) > kFormatOf06;
   for (const Incarnation& record : records.incarnations) {
     if (record.host < kFirstTowerWriter) continue;

@@ -44,6 +44,7 @@ class OutcomeReader {
   std::uint32_t segments_aired() const { return rulings_->segments_recorded(); }
   int format() const { return rulings_->format(); }
   const SupervisorsWord& supervisors() const { return rulings_->supervisors(); }
+  const RangeSet& unwitnessed() const { return rulings_->unwitnessed(); }
   const RunEnd& end() const { return *end_; }
   const Damage& damage() const { return damage_; }
 

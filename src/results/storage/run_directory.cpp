@@ -32,6 +32,7 @@ constexpr const char* kReplaysFile = "replays.db";
 constexpr const char* kLogFile = "log.json";
 constexpr const char* kPageFile = "report.html";
 constexpr const char* kWriteOffsFile = "written-off.json";
+constexpr const char* kCopyingFile = "fetch-unfinished";
 constexpr const char* kNodesDirectory = "nodes";
 // Their stamp says that the run's JSON files were written with checksums, as those of 0.2.0 were
 // not. So a file that has lost its checksum cannot pass for one of that release.
@@ -261,6 +262,22 @@ std::optional<RangeSet> RunDirectory::verified_plans() const {
 void RunDirectory::salvage_plans() {
   plans_->salvage([this](const Plan& plan) { return settings_.fits(plan); });
 }
+
+void RunDirectory::begin_copy() {
+  refuse_if_gone();
+  if (is_partly_copied()) return;
+  write_file(path_ / kCopyingFile, "`layercast report DIR --cluster CLUSTER` fetches the rest.\n");
+}
+
+void RunDirectory::end_copy() {
+  refuse_if_gone();
+  std::error_code error;
+  fs::remove(path_ / kCopyingFile, error);
+  if (error)
+    throw MachineFailure(fmt::format("cannot write in {}: {}", path_.string(), error.message()));
+}
+
+bool RunDirectory::is_partly_copied() const { return fs::exists(path_ / kCopyingFile); }
 
 void RunDirectory::write_log(const RunLog& log) {
   Json content{

@@ -70,6 +70,12 @@ class RunDirectory {
   // Drops the damaged plans, so that they can be added again. Their file is kept.
   void salvage_plans();
 
+  // Reports come in no order that would make a part of them safe to judge. So from the first of
+  // these calls to the second, the directory says that it is partly copied.
+  void begin_copy();
+  void end_copy();
+  bool is_partly_copied() const;
+
   void write_log(const RunLog& log);
   // Throws BadInput if the file is damaged, as does written_off().
   RunLog log() const;

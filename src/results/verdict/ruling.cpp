@@ -81,6 +81,19 @@ Sentences silent_hosts(const RunSettings& settings, const Verdict& verdict) {
   return found;
 }
 
+Sentences partial_copy(const RunSettings& /*settings*/, const Verdict& verdict) {
+  if (!verdict.is_partly_copied || !verdict.unreported.empty()) return {};
+  return {"The fetch of its reports has not ended. `report --cluster` fetches the rest."};
+}
+
+// It is said only if nothing else keeps the run from being kept.
+Sentences silent_towers(const RunSettings& /*settings*/, const Verdict& verdict) {
+  if (verdict.unwitnessed.empty() || !verdict.reasons.empty()) return {};
+  return {
+      fmt::format("A host was away in {}, and no tower has reported that far. It may have hung.",
+                  describe(verdict.unwitnessed, "segment"))};
+}
+
 std::uint64_t misses_in_doubt(const Counts& counts) {
   return counts.misses.by_cause[static_cast<std::size_t>(Cause::kInDoubt)];
 }
@@ -348,12 +361,14 @@ constexpr std::array kRules{Rule{"two_plans", two_plans, Ruling::kBroken},
                             Rule{"conflict", differing_decodes, Ruling::kBroken},
                             Rule{"slow_resume", slow_resume, Ruling::kBroken},
                             Rule{"unreported", silent_hosts, Ruling::kIncomplete},
+                            Rule{"unreported", partial_copy, Ruling::kIncomplete},
                             Rule{"short_group", short_groups, Ruling::kBroken},
                             Rule{"in_doubt", doubtful_groups, Ruling::kIncomplete},
                             Rule{"never_present", unseen_groups, Ruling::kIncomplete},
                             Rule{"no_stored_plan", lacking_plans, Ruling::kIncomplete},
                             Rule{"lifted_fault", lifted_faults, Ruling::kIncomplete},
-                            Rule{"short_replay", flattered_groups, Ruling::kIncomplete}};
+                            Rule{"short_replay", flattered_groups, Ruling::kIncomplete},
+                            Rule{"unreported", silent_towers, Ruling::kIncomplete}};
 
 }  // namespace
 

@@ -228,6 +228,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
     verdict.log_damage = damage.what();
   }
   verdict.knows_restarts = settings.simulated || (run.has_log() && verdict.log_damage.empty());
+  const bool was_partly_copied = run.is_partly_copied();
   ReadAhead reader(run, extent);
   if (!settings.simulated) verdict.format = reader.format();
   const SupervisorsWord& supervisors = reader.supervisors();
@@ -281,6 +282,8 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   if (extent == Extent::kWholeRun) {
     verdict.faults_perhaps_lifted_at =
         faults_perhaps_lifted(settings.scenario, verdict, supervisors);
+    verdict.is_partly_copied = was_partly_copied || run.is_partly_copied();
+    verdict.unwitnessed = reader.unwitnessed();
   }
   verdict.lacks_plans &= extent == Extent::kWholeRun;
   rule(settings, verdict);

@@ -202,7 +202,17 @@ Collection::Collection(Loop& loop, Network& network, const ClusterDirectory& clu
       uncopied_({0, run.settings().scenario.segments}),
       worker_(loop),
       beat_(loop.every(kPlanBeat, [this] { copy_plans(); })) {
+  mirror_.leave_out([this](const Report& report) {
+    if (unwanted_ && unwanted_(report)) return true;
+    note_arrival();
+    return false;
+  });
   verify_plans();
+}
+
+void Collection::note_arrival() {
+  is_settled_ = false;
+  if (std::exchange(needs_mark_, false)) run_.begin_copy();
 }
 
 void Collection::verify_plans() {
@@ -268,6 +278,10 @@ Copy Collection::finish(Instant due, Duration limit, const StopRequest& stop,
   Copy copy = await_reports(due, stop, progress, all_well);
   if (!mirror_.trouble().empty()) throw MachineFailure(mirror_.trouble());
   await_plans(stop);
+  // More may have begun to arrive meanwhile.
+  loop_.run_until([this] { return is_settled_ || mirror_.has_all_on_offer(); },
+                  stop.made() ? kPoll : kUsualWait);
+  if (is_settled_ || mirror_.has_all_on_offer()) run_.end_copy();
   if (!copying_ && !plans_damaged_ && mirror_.is_open()) settle_rivals();
   copy.plans = run_.settings().scenario.segments - uncopied_.count();
   copy.round_trip = ledgers_.round_trip();
@@ -294,6 +308,7 @@ Copy Collection::await_reports(Instant due, const StopRequest& stop, const Progr
       if (is_last_look) break;
       continue;
     }
+    is_settled_ = is_settled_ || mirror_.has_all_on_offer();
     const Instant began = BootClock::now();
     if (!is_last_look && !looks.is_due(began)) continue;
     if (!reports) reports.emplace(run_.outcomes_file(), ReportStore::Access::kReadOnly);

@@ -45,13 +45,15 @@ class Collection {
   // if the directory cannot take them. After a stop it only copies plans, and briefly.
   Copy finish(Instant due, Duration limit, const StopRequest& stop, const Progress& progress,
               const AllWell& all_well = cannot_tell);
-  void leave_out(Mirror::Filter unwanted) { mirror_.leave_out(std::move(unwanted)); }
+  void leave_out(Mirror::Filter unwanted) { unwanted_ = std::move(unwanted); }
   // See Wait::if_cut_short.
   void if_cut_short(std::function<Duration()> limit) { if_cut_short_ = std::move(limit); }
   // Shortens the wait of a finish() that is under way.
   void wait_at_most(Duration more) { end_ = std::min(end_, BootClock::now() + more); }
 
  private:
+  // See RunDirectory::begin_copy().
+  void note_arrival();
   // Starts a round over all that is lacking, unless one is under way.
   void copy_plans();
   void verify_plans();
@@ -65,6 +67,11 @@ class Collection {
 
   Loop& loop_;
   RunDirectory& run_;
+  Mirror::Filter unwanted_;
+  // A local run's directory holds the collectors' own files, so it never lacks what they have.
+  bool needs_mark_ = !exists(run_.node_directory(Node{RoleKind::kCollector}.name()));
+  // At some time since the last report came, it had all that was on offer.
+  bool is_settled_ = false;
   Mirror mirror_;
   LedgerWatch ledgers_;
   StoreClient store_;           // The worker's alone.
