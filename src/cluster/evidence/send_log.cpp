@@ -109,6 +109,7 @@ std::optional<SendRecord> SendLog::take_record(SlotNumber next_slot) {
   record.roll = roll(left.first, left.last + kShortestCut - kSilence);
   children_.forget_before(left.first);
   for (Rolls& rolls : rolls_) rolls.heard.forget_before(left.first);
+  if (const auto plan = plans_.extract(segment)) record.plan = plan.mapped();
   ++unrecorded_;
   departures_.erase(segment);
   return record;

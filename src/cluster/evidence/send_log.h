@@ -29,6 +29,9 @@ class SendLog {
   // A block's bundles come in order. `at_most` is the upper bound on the run time.
   void sent(Range slots, Duration at_most, Instant now);
 
+  bool knows_plan_of(std::uint32_t segment) const { return plans_.contains(segment); }
+  void note_plan(std::uint32_t segment, PlanDigest plan) { plans_[segment] = plan; }
+
   // Call it at every beat, and keep asking the collectors until it is done.
   void note_contact(Instant store_heard_at, const AnswerTimes& answers, Instant now);
 
@@ -91,6 +94,7 @@ class SendLog {
   std::uint32_t unpassed_;
   // By segment. For one of which nothing was sent, when it was given up.
   std::map<std::uint32_t, Departure> departures_;
+  std::map<std::uint32_t, PlanDigest> plans_;
   AwakeClock awake_;
   std::array<Answers, kCollectors> answers_;
   std::array<Rolls, kCollectors> rolls_;

@@ -122,7 +122,10 @@ class Tower : public Role {
   void note_sent(Range slots, Instant now) {
     if (network_.is_cut()) return;
     send_log_->sent(slots, run_.clock()->at_most(now), now);
-    reporter_.owe_before(run_.fixed()->schedule.segment_of(slots.begin) + 1);
+    const std::uint32_t segment = run_.fixed()->schedule.segment_of(slots.begin);
+    if (!send_log_->knows_plan_of(segment))
+      send_log_->note_plan(segment, digest(*plans_.find(segment)));
+    reporter_.owe_before(segment + 1);
   }
 
   void report_sent(Instant now) {

@@ -10,6 +10,9 @@ std::set<PlanDigest> plans_heard(const ReportStore& reports, RunId run, std::uin
     const auto content = unseal(report);
     if (const auto* batch = std::get_if<Batch>(&content)) {
       heard.insert(batch->plans_heard.begin(), batch->plans_heard.end());
+    } else if (const auto* sent = std::get_if<SendRecord>(&content);
+               sent != nullptr && sent->plan) {
+      heard.insert(*sent->plan);
     }
   }
   return heard;
