@@ -160,6 +160,7 @@ RunDirectory RunDirectory::open(const Path& path) {
 
 void RunDirectory::discard() {
   refuse_if_gone();
+  end_copy();
   plans_.reset();
   fs::rename(path_ / kSettingsFile, path_ / kDraftSettingsFile);
 }
@@ -264,12 +265,12 @@ void RunDirectory::salvage_plans() {
 }
 
 void RunDirectory::begin_copy() {
-  refuse_if_gone();
   if (is_partly_copied()) return;
   write_file(path_ / kCopyingFile, "`layercast report DIR --cluster CLUSTER` fetches the rest.\n");
 }
 
 void RunDirectory::end_copy() {
+  if (!is_partly_copied()) return;
   refuse_if_gone();
   std::error_code error;
   fs::remove(path_ / kCopyingFile, error);

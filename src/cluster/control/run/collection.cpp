@@ -279,9 +279,10 @@ Copy Collection::finish(Instant due, Duration limit, const StopRequest& stop,
   if (!mirror_.trouble().empty()) throw MachineFailure(mirror_.trouble());
   await_plans(stop);
   // More may have begun to arrive meanwhile.
-  loop_.run_until([this] { return is_settled_ || mirror_.has_all_on_offer(); },
-                  stop.made() ? kPoll : kUsualWait);
-  if (is_settled_ || mirror_.has_all_on_offer()) run_.end_copy();
+  const auto has_ended = [this] { return is_settled_ || mirror_.has_all_on_offer(); };
+  if (run_.is_partly_copied() && loop_.run_until(has_ended, stop.made() ? kPoll : kUsualWait)) {
+    run_.end_copy();
+  }
   if (!copying_ && !plans_damaged_ && mirror_.is_open()) settle_rivals();
   copy.plans = run_.settings().scenario.segments - uncopied_.count();
   copy.round_trip = ledgers_.round_trip();

@@ -521,6 +521,7 @@ Instant rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
 Instant rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,
                             const RehearsalOptions& options) {
   Rehearsal rehearsal(run, cluster, options, /*supervised=*/true);
+  run.begin_copy();  // On air, a slow disk must not hold up the loop.
   rehearsal.take_the_air();
   rehearsal.supervisors().follow(run.settings().id, std::bind_front(&Rehearsal::hear, &rehearsal));
   const auto strike = std::bind_front(&SupervisorLinks::send, &rehearsal.supervisors());
