@@ -89,6 +89,72 @@ TEST_F(StandInsTest, ALateMissAtHomeStandsEvenIfNoReadingConfirmsItsLowerLayer) 
   EXPECT_EQ(json()["causes"], (Json{{"none", 30}, {"missed", 2}})) << "the other two want one";
 }
 
+// KB6 and KC1.
+TEST_F(StandInsTest, ALateTryAtHomeStandsIfASlotWasMissingOrTheFeedGotTheBlame) {
+  for (const Cause cause : {Cause::kMissed, Cause::kFeed}) {
+    for (const bool lacks_a_slot : {false, true}) {
+      SetUp();
+      std::ranges::fill(home().outcomes, kLate);
+      home().unplayed_places.add({1, 4});
+      note_late_tries(home());
+      std::ranges::fill(home().outcomes, Outcome{0, cause});
+      if (lacks_a_slot) home().missing_slots.add({0, 1});
+      stand_in().guests = {guests_of(1, {0, 4})};
+      EXPECT_EQ(json()["stood_in"], 3);
+      EXPECT_EQ(json()["causes"]["none"], 31);
+    }
+  }
+}
+
+// KB6 and KB2.
+TEST_F(StandInsTest, ALostHomeIsAwaitedIfItsParentKnowsOfABatchThatGuestsWouldReplace) {
+  for (const std::uint32_t segment : {2, 3}) batch(0, segment).guests = {guests_of(1, {0, 4})};
+  lose_the_home();
+  EXPECT_EQ(json()["verdict"], "kept");
+  run->store({seal(Incarnation{.run = kRun, .id = 7, .unsaved = {{1, {2, 3}, 5}}})});
+  EXPECT_THAT(reasons(), testing::ElementsAre("host-2 has not reported segment 2."));
+  run->directory().write_off({1});
+  EXPECT_EQ(json()["verdict"], "kept");
+}
+
+// KB1.
+TEST_F(StandInsTest, ALateGuestTakesNoLayerFromAHomeThatRanOutOfSlots) {
+  std::ranges::fill(home().outcomes, Outcome{1, Cause::kFeed});
+  home().missing_slots.add({0, 1});
+  stand_in().guests = {guests_of(1, {0, 4}, kLate)};
+  EXPECT_EQ(json()["causes"], (Json{{"none", 28}, {"feed", 4}}));
+}
+
+// KB1.
+TEST_F(StandInsTest, AProcessUndoesNothingOfASegmentThatAnotherOfItsDiskPlayedInTime) {
+  for (const Outcome sure : {kBothLayers, Outcome{2, Cause::kNone, Absence::kPaused}}) {
+    for (const bool shares_the_disk : {false, true}) {
+      SetUp();
+      std::ranges::fill(home().outcomes, sure);
+      batches.push_back(run->batch(1, 2, kLate));
+      batches.back().incarnation = 2;
+      Incarnation stale{.run = kRun, .host = 1, .id = 2, .first_segment = 2};
+      if (shares_the_disk) stale.previous = {.id = 1, .next_segment = 2};
+      run->store({seal(Incarnation{.run = kRun, .host = 1, .id = 1}), seal(stale)});
+      EXPECT_EQ(json()["causes"].value("missed", 0), shares_the_disk ? 0 : 4);
+    }
+  }
+}
+
+// KB32.
+TEST_F(StandInsTest, NoGuestLowersItsHomesTimelyDecodeAndTheDifferenceBreaksTheRun) {
+  stand_in().guests = {guests_of(1, {0, 4}, kNoLayer)};
+  EXPECT_EQ(json()["causes"], (Json{{"none", 32}}));
+  EXPECT_EQ(json()["verdict"], "broken");
+  EXPECT_THAT(reasons(), testing::ElementsAre(HasSubstr("different layers, in segment 2")));
+}
+
+TEST_F(StandInsTest, ARunOfTheFirstReleaseWithStandInsKeepsItsOrder) {
+  stand_in().guests = {guests_of(1, {0, 4}, kNoLayer)};
+  for (Batch& one : batches) one.format = kFormatOfFirstStandIns;
+  EXPECT_EQ(json()["causes"], (Json{{"none", 28}, {"loss", 4}}));
+}
+
 TEST_F(StandInsTest, ItNeedsItsHostsClockBlockAndPresence) {
   for (const auto& spoil : std::array<void (*)(Batch&), 3>{
            [](Batch& one) { one.unconfirmed.emplace(Batch::Unconfirmed()); },
