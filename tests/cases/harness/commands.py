@@ -27,6 +27,11 @@ def as_json(*words):
     return json.loads(call(*words, "--json").stdout)
 
 
+def could_replace(status):
+    """By the JSON of `status`: nothing is in the way of a run, unless it is one that has the air."""
+    return all(obstacle.endswith("end it with --replace") for obstacle in status["obstacles"])
+
+
 def counted(*words):
     """The result, and the instructions that it took, whatever the machine's speed or load."""
     with tempfile.NamedTemporaryFile("r", dir=TMP) as counts:

@@ -4,7 +4,7 @@ import signal
 
 from cases.harness.cells import conclude_from_cells, expect, soon
 from cases.harness.cluster import COLLECTORS, STORES
-from cases.harness.commands import as_json, run_id
+from cases.harness.commands import as_json, could_replace, run_id
 from cases.marks import fault_case
 
 
@@ -14,7 +14,7 @@ def move_restart_and_kill(cell, cluster):
     def lacks_only(*names):
         status = as_json("status", cluster.path)
         unready = {node["name"] for node in status["nodes"] if not node["ready"]}
-        return status["ready"] and status["run"] and unready == set(names)
+        return could_replace(status) and status["run"] and unready == set(names)
 
     old = cluster.run("old", "--segments=900").on_air()
     old.kill()

@@ -1,6 +1,7 @@
 """`status`, the metric and `run` agree on whether a run can start."""
 
 import contextlib
+import json
 import subprocess
 
 from cases.harness.case import BUG, conclude, enter_namespaces, finish, need, wait_for
@@ -12,12 +13,15 @@ from cases.harness.cluster import (
     Cluster,
     cluster_with_far,
 )
-from cases.harness.commands import call, faults
+from cases.harness.commands import call, could_replace, faults
 from cases.marks import fault_case
 
 
 def status_of(cluster):
-    return call("status", cluster.path).returncode
+    """Its exit status, or 0 if only a run on air is in the way."""
+    done = call("status", cluster.path, "--json")
+    status = json.loads(done.stdout)
+    return 0 if status["run"] and could_replace(status) else done.returncode
 
 
 def await_metric(cluster, names, ready):

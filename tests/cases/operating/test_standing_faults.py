@@ -13,7 +13,7 @@ from typing import NamedTuple
 from cases.harness.case import need, wait_for
 from cases.harness.cells import conclude_from_cells, expect, soon
 from cases.harness.cluster import COLLECTORS, STORES, TOWERS
-from cases.harness.commands import as_json, faults, run_id
+from cases.harness.commands import as_json, could_replace, faults, run_id
 from cases.harness.processes import children, states_of
 from cases.harness.shim import shim
 from cases.marks import fault_case
@@ -129,7 +129,7 @@ class Crossing:
         def agrees():
             self.last_status = status = self.status()
             unready = {node["name"] for node in status["nodes"] if not node["ready"]}
-            return status["ready"] == self.can_start and unready >= set(self.names)
+            return could_replace(status) == self.can_start and unready >= set(self.names)
 
         expect(wait_for(agrees, 60), f"status says {self.last_status}")
 

@@ -107,6 +107,17 @@ TEST_F(Links, CarryMessagesOfAnySizeInOrderBetweenNamedEnds) {
   EXPECT_EQ(echo.links.at(0)->peer(), "host-1");
 }
 
+// Q937.
+TEST_F(Links, CarryTheSettingsOfMillionsOfSeats) {
+  const Echo echo(cluster);
+  const auto link = dial(host.network, tower);
+  ASSERT_TRUE(eventually([&] { return link->is_open(); }));
+  const std::string settings(std::size_t{65} << 20, 'x');
+  link->send(settings);
+  ASSERT_TRUE(eventually([&] { return !heard.empty(); }));
+  EXPECT_TRUE(heard.front() == settings);
+}
+
 TEST_F(Links, OpenAgainWhenTheOtherEndComesBack) {
   const auto link = dial(host.network, tower);
   std::optional<Echo> echo(cluster);

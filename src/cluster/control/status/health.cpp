@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/control/run/air_holder.h"
 #include "cluster/control/run/kept_runs.h"
 #include "cluster/control/status/readiness.h"
 #include "cluster/control/supervisor/supervisor.h"
@@ -111,6 +112,9 @@ Health check_health(const ClusterDirectory& cluster, std::uint32_t hosts_needed)
                 obstacles_among(once_lifted(monitor.nodes(), would_be_lifted), hosts_needed)};
   for (NodeState& state : health.nodes) state.is_struck = is_struck(state.node);
   if (has_asked_store && !crowded.empty()) health.obstacles.push_back(std::move(crowded));
+  if (const std::optional<AirHolder> holder = air_holder(monitor.nodes(), is_struck, {})) {
+    health.obstacles.emplace_back(refusal_for(*holder, std::chrono::system_clock::now()).what());
+  }
   return health;
 }
 

@@ -48,6 +48,21 @@ TEST(AirHolder, IsNotNamedByANodeThatMayHaveMissedItsEnd) {
   EXPECT_EQ(holder_of({tower({.run = 7, .airing = {.next_slot = 900}}), member()}), 0);
 }
 
+// Q305.
+TEST(AirHolder, IsARunPastItsLastBlockWhileAHostStillPlaysIt) {
+  const NodeState playing = heard(RoleKind::kHost, {.run = 7, .run_on_air = match()});
+  const NodeState done = heard(RoleKind::kHost, {.run = 7});
+  const NodeState unheard{.node = {.role = RoleKind::kHost}};
+  NodeState sender = tower({.run = 7, .airing = {.next_slot = 900}, .awaits_seals = true});
+  EXPECT_EQ(holder_of({sender, done, playing}), 7);
+  EXPECT_EQ(holder_of({sender, done}), 0);
+  EXPECT_FALSE(may_an_unheard_host_play(std::vector{sender, done}));
+  EXPECT_TRUE(may_an_unheard_host_play(std::vector{sender, done, unheard}));
+  sender.status.awaits_seals = false;
+  EXPECT_EQ(holder_of({sender, playing}), 0);
+  EXPECT_FALSE(may_an_unheard_host_play(std::vector{sender, unheard}));
+}
+
 TEST(AirHolder, TheRefusalSaysWhoseRunItIsAndWhenItEnds) {
   const std::chrono::system_clock::time_point now(1h);
   EXPECT_STREQ(refusal_for({7, match()}, now).what(),

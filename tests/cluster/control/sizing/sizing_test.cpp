@@ -436,6 +436,14 @@ TEST(Sizing, RefusesOnlyRunsWhosePlansWouldOverfillTheStore) {
   EXPECT_THROW(check("segments=100000"), BadInput);
 }
 
+TEST(Sizing, RefusesOnlySettingsThatNoLinkWouldCarry) {
+  const RunSettings settings{
+      .scenario = load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml"}).scenario};
+  const std::size_t bytes = serialize(settings).size();
+  EXPECT_NO_THROW(check_settings(settings, bytes));
+  EXPECT_THROW(check_settings(settings, bytes - 1), BadInput);
+}
+
 TEST(Sizing, RefusesOnlySegmentsThatOutrunTheStore) {
   EXPECT_THROW(check_pace({.segments = 3000, .segment_ms = 1}), MachineFailure);
   EXPECT_NO_THROW(check_pace({.segments = 3000, .segment_ms = 2}));

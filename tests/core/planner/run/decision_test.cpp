@@ -23,6 +23,20 @@ TEST(Hint, SurvivesAsTextExactly) {
   EXPECT_EQ(Planner(planner.scenario(), planner.hint()).hint(), planner.hint());
 }
 
+// Q934. With enough such groups, no promise binds.
+TEST(Hint, SurvivesHoweverManyGroupsHaveSlack) {
+  for (std::uint32_t groups = 1; groups <= 8; ++groups) {
+    Scenario scenario = one_group({20, 40}, {}, 200);
+    scenario.groups.resize(groups, scenario.groups.front());
+    for (std::uint32_t index = 0; index < groups; ++index) {
+      scenario.groups[index].name = "block-" + std::to_string(index);
+      scenario.groups[index].first_phone = index * scenario.groups[index].phones;
+    }
+    const Planner planner(scenario);
+    EXPECT_EQ(plan_of(Planner(planner.scenario(), planner.hint())), plan_of(planner)) << groups;
+  }
+}
+
 TEST(Hint, OfAnOlderPlannerIsPassedOver) {
   const Scenario scenario = small_crowd();
   for (const char* text :

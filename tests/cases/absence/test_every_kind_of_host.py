@@ -1,0 +1,46 @@
+"""A host has the same witnesses wherever it reads the feed, and whenever it was added."""
+
+import os
+
+from cases.harness.case import conclude, need, wait_for
+from cases.harness.cluster import COLLECTORS, FORTY_PHONES, cluster_with_far, small_cluster
+from cases.harness.commands import as_json, call, summary
+from cases.marks import fault_case
+
+
+@fault_case("Q301")
+def test_the_towers_witness_the_hang_of_a_host_that_was_added():
+    """Its restart waits for a named pipe, as for a disk that hangs, until it is killed again."""
+    cluster = small_cluster(1, FORTY_PHONES, pool=True).start().serving()
+    call("add-hosts", cluster.path, "--count=1", check=True)
+    cluster.start("host-2")
+
+    def are_ready():
+        return all(node["ready"] for node in as_json("status", cluster.path)["nodes"])
+
+    need(wait_for(are_ready, 60), "the added host did not get ready")
+    run = cluster.run("run", "--segments=11", "--stand-ins=never").on_air()
+    run.at(1.5)
+    cluster.kill("host-2")
+    label = cluster.data("host-2") / "node.json"
+    aside = label.rename(label.with_name("aside"))
+    os.mkfifo(label)
+    cluster.start("host-2")
+    run.at(8)
+    cluster.kill("host-2")
+    aside.replace(label)
+    cluster.start("host-2")
+    verdict = run.result()
+    conclude(verdict["verdict"] == "broken" and verdict["slowest_resume"] > 2, summary(verdict))
+
+
+@fault_case("Q101", cores=3)
+def test_a_silent_host_that_a_relay_still_feeds_is_not_lost():
+    """The towers feed eight hosts. The ninth is cut off from the collectors alone."""
+    cluster, parted_from = cluster_with_far(["host-9"], 9, FORTY_PHONES)
+    options = "--segments=8", "--receivers-per-host=1", "--stand-ins=always", "--wait=10"
+    run = cluster.run("run", *options).on_air()
+    with parted_from(COLLECTORS):
+        verdict = run.result()
+    found = verdict["verdict"], verdict["unreported_hosts"], verdict["hosts_gone"]
+    conclude(found == ("incomplete", ["host-9"], []), f"{found}; {summary(verdict)}")
