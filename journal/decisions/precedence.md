@@ -57,7 +57,16 @@ That can drop a radio miss, but the home's absence is then replayed, which finds
 
 None where a host has one batch, which is moved as before.
 
-A late try from a process whose clock was wrong still undoes a decode. We know of no run in which that happened, and it can only lower a share.
+## Facts in place of causes
+
+The first order went by an outcome's cause, which later rules relabel. Format 8 changed it in four ways.
+
+| Change | Why |
+|---|---|
+| A late try is a stored fact | [KB6](../bugs/KB6-guest-hides-a-late-home.md) and [KC1](../bugs/KC1-guest-hides-a-relabelled-miss.md) |
+| A batch is set aside if another process of its disk refutes its clock | [KB1](../bugs/KB1-outcome-gives-way-to-a-worse-one.md) |
+| Of the untried, the higher layer counts | The same |
+| A home's timely decode goes before any guest's, and a difference breaks the run | One host's key could lower any phone's outcome (KB32). Each phone's result follows from the seed, so two that differ show a faulty host. |
 
 ## Tests
 
