@@ -30,6 +30,7 @@ bool guests_fit(const Batch& batch, const RunSettings& settings) {
 void add_circumstances(const Batch& batch, HostOutcomes& host) {
   host.missing_slots.add(batch.missing_slots);
   host.crashed_seats.add(batch.crashed_seats);
+  host.unconfirmed_hits.add(batch.unconfirmed_hits);
   host.doubt = std::max(host.doubt, batch.doubt);
 }
 
@@ -55,6 +56,7 @@ void take_by_precedence(std::span<const Batch> batches, HostOutcomes& host) {
     host.counted.set(seat, BatchId::of(first));
     if (counted.insert(&first).second) host.missing_slots.add(first.missing_slots);
     if (first.crashed_seats.contains(seat)) host.crashed_seats.add(Range::only(seat));
+    if (first.unconfirmed_hits.contains(seat)) host.unconfirmed_hits.add(Range::only(seat));
     if (outcome.cause == Cause::kInDoubt) host.doubt = std::max(host.doubt, first.doubt);
   }
 }

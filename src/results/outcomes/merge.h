@@ -39,6 +39,8 @@ struct HostOutcomes {
   bool is_known_unharmed = false;
   RangeSet children;       // See Batch.
   RangeSet crashed_seats;  // With their receiver, or with the host.
+  // See Batch. Only those count that are still kInDoubt.
+  RangeSet unconfirmed_hits;
   CountedBatches counted;
 
   bool is_reported(std::uint32_t seat) const {

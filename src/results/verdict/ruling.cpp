@@ -99,9 +99,11 @@ std::uint64_t misses_in_doubt(const Counts& counts) {
 }
 
 // Of a group's misses in doubt, at most so many may have been on time by a clock that nobody
-// confirmed.
-std::uint64_t most_unconfirmed(const RunSettings& settings, const Group& group,
+// confirmed. Earlier releases went by whole hosts.
+std::uint64_t most_unconfirmed(const RunSettings& settings, std::size_t index,
                                const Verdict& verdict) {
+  if (verdict.format > kFormatOfFirstStandIns) return verdict.unconfirmed_hits.at(index);
+  const Group& group = settings.scenario.groups[index];
   const auto found = verdict.doubts.find(Doubt::kClock);
   if (found == verdict.doubts.end()) return 0;
   std::uint64_t outcomes = 0;
@@ -121,7 +123,7 @@ Sentences shortfalls(const RunSettings& settings, const Verdict& verdict, bool b
     if (counts.share().value_or(1) >= scenario.promise) continue;
     // At best the phones were absent, or else on time by a clock that nobody confirmed.
     const std::uint64_t doubts = misses_in_doubt(counts);
-    const std::uint64_t on_time = std::min(doubts, most_unconfirmed(settings, group, verdict));
+    const std::uint64_t on_time = std::min(doubts, most_unconfirmed(settings, index, verdict));
     const bool of_clocks = on_time > 0;
     const std::optional<double> best =
         share_of(counts.reached + on_time, counts.present() - (doubts - on_time));

@@ -155,6 +155,19 @@ double Verdict::cpu_seconds() const {
   return log.cpu_seconds.value_or(to_seconds(totals.measurements.cpu_time));
 }
 
+static void count_unconfirmed_hits(const SegmentOutcomes& outcomes, const Bands& bands,
+                                   std::span<std::uint64_t> by_group) {
+  for (std::uint32_t index = 0; index < outcomes.hosts.size(); ++index) {
+    const HostOutcomes& host = outcomes.hosts[index];
+    for (const Range seats : host.unconfirmed_hits.ranges()) {
+      for (auto seat = static_cast<std::uint32_t>(seats.begin); seat < seats.end; ++seat) {
+        const Band& band = bands.of_seat(index, seat);
+        if (band.needs > 0 && host.seats[seat].cause == Cause::kInDoubt) ++by_group[band.group];
+      }
+    }
+  }
+}
+
 static ModeMix mix_of(const RunDirectory& run, std::uint32_t segments) {
   ModeMix mix;
   if (run.settings().scenario.modes.empty()) return mix;
@@ -253,6 +266,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
     replays.emplace(run, bands, ReplayEffort{.threads = threads, .progress = progress});
   }
 
+  verdict.unconfirmed_hits.resize(settings.scenario.groups.size());
   const std::uint32_t segments = reader.segments();
   for (std::uint32_t segment = 0; segment < segments; ++segment) {
     const SegmentOutcomes outcomes = reader.next();
@@ -267,6 +281,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
       faults.add(outcomes, sent, verdict.cut_short.contains(segment), is_unfinished);
     }
     evidence.add(outcomes, plan, is_unfinished);
+    count_unconfirmed_hits(outcomes, bands, verdict.unconfirmed_hits);
     if (replays) replays->add(outcomes, plan);
     progress("Judging segments", segment + 1, segments);
   }

@@ -78,6 +78,8 @@ struct Verdict {
   std::map<std::uint32_t, std::map<std::uint32_t, StoodIn>> stand_ins;
   // The segments that have outcomes in doubt, for each reason and host.
   std::map<Doubt, std::map<std::uint32_t, RangeSet>> doubts;
+  // For each group, its misses in doubt that reached their target by a clock that nobody confirmed.
+  std::vector<std::uint64_t> unconfirmed_hits;
   // The segments for which two plans were heard, or one that is not the stored one.
   RangeSet two_plans;
   // See SegmentOutcomes::has_differing_decodes.

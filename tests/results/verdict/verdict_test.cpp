@@ -434,5 +434,19 @@ TEST_F(VerdictTest, KnowsTheNodesRestartsOnlyFromALog) {
   EXPECT_TRUE(json()["node_restarts"].is_null());
 }
 
+// KC6. Phone 0 wants both layers, and has only the base by any clock.
+TEST_F(VerdictTest, OnlyAPhoneThatReachedItsTargetMayHaveBeenOnTimeByAnUnconfirmedClock) {
+  for (const Outcome unconfirmed : {kBothLayers, kBaseOnly}) {
+    RunSettings settings = two_hosts();
+    settings.scenario.promise = 0.935;
+    begin(settings);
+    outcome(1, 0) = kNoLayer;
+    outcome(0, 2) = unconfirmed;
+    batch(0, 2).unconfirmed.emplace(Batch::Unconfirmed());
+    // 15 of 16 would do, and 14 of 15 will not.
+    EXPECT_EQ(verdict().ruling, unconfirmed == kBothLayers ? Ruling::kIncomplete : Ruling::kBroken);
+  }
+}
+
 }  // namespace
 }  // namespace layercast
