@@ -39,8 +39,7 @@ The verdict would otherwise have to decode all of a match's lost hosts at its en
 - Its threads have the scheduler's idle class, and at most a quarter of the cores.
 - It does not ask whether the promise will need excuses. If not, the waste is under 1% of the crowd's work, and asking would take a tally.
 - It also replays hosts that are merely silent. A gap shows only when its host returns, and to revisit segments would take quadratic time.
-- An idle thread that is held up can hold one of SQLite's locks. On air the operator uses SQLite only on its workers, so that delays a copy and
-  never the loop that tells the time and strikes faults. A process of its own would share no lock, and was not built.
+- It first ran on a thread of `run`, which could hold SQLite's locks and [kept `run` from ending](../bugs/Q603-run-waits-for-idle-work.md). It is now a process of its own.
 
 ## Measured
 

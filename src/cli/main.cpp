@@ -18,6 +18,7 @@
 #include "core/base/parallel.h"
 #include "os/machine.h"
 #include "results/export/json.h"
+#include "results/replay/on_air.h"
 
 namespace layercast::inline cli {
 namespace {
@@ -104,6 +105,10 @@ int main(int argc, char** argv) {
   const std::span words(argv, argc);
   try {
     layercast::settle_process(words.empty() ? "layercast" : words.front());
+    if (words.size() == 2 && words.front() == std::string_view(layercast::kReplayerName)) {
+      layercast::replay_in_idle_time(words.back());
+      return 0;
+    }
     return static_cast<int>(layercast::dispatch(argc, argv));
   } catch (const layercast::Error& error) {
     return layercast::fail(error, error.status(), words);

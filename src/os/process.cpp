@@ -13,6 +13,7 @@
 #include <cerrno>
 #include <csignal>
 #include <cstring>
+#include <thread>
 
 #include "core/base/error.h"
 #include "os/fatal_signals.h"
@@ -172,6 +173,13 @@ pid_t fork_sibling(std::atomic<pid_t>& record) {
       SYS_clone, CLONE_PARENT | CLONE_PARENT_SETTID | SIGCHLD, nullptr, &record, nullptr, nullptr));
   if (pid == 0) die_with(parent);
   return pid;
+}
+
+void await_end_of(pid_t child, Duration limit) {
+  const Instant end = BootClock::now() + limit;
+  while (waitpid(child, nullptr, WNOHANG) == 0 && BootClock::now() < end) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
 }
 
 void collect_children(const std::function<bool(pid_t ended)>& claim) {

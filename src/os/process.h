@@ -72,6 +72,8 @@ class Child {
   // How the child ended, or nothing while it lives.
   std::optional<Ending> poll();
   Ending wait();
+  // Neither this object nor its destructor will wait for it. It still ends with its thread.
+  void let_go() { ending_.emplace(); }
 
  private:
   std::optional<Ending> collect(int options);
@@ -83,6 +85,9 @@ class Child {
 // As fork(), in a Child of one thread, but the new process is a child of this one's parent, and
 // dies with that. Its id is in `record` before it runs.
 pid_t fork_sibling(std::atomic<pid_t>& record);
+
+// Of a Child that was let go: waits until it has ended, or for so long.
+void await_end_of(pid_t child, Duration limit);
 
 // Collects every child that has ended. `claim` may do that itself, through its Child, and then
 // returns true. The rest are orphans, which fall to a container's first process or a subreaper.

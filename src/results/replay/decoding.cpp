@@ -48,12 +48,11 @@ struct Piece {
   std::span<Outcome> outcomes;
 };
 
-void play(const RunDirectory& run, const Piece& piece, const std::stop_token& stop,
-          Phones& phones) {
+void play(const RunDirectory& run, const Piece& piece, Phones& phones) {
   const auto packets = piece.packets->get(run, piece.segment);
   phones.tune(packets->air());
   const std::size_t batch = Phones::batch_size(run.settings().scenario.phones());
-  for (std::size_t at = 0; at < piece.phones.size() && !stop.stop_requested(); at += batch) {
+  for (std::size_t at = 0; at < piece.phones.size(); at += batch) {
     const std::span some = piece.phones.subspan(at, std::min(batch, piece.phones.size() - at));
     std::ranges::copy(phones.play(some), &piece.outcomes[at]);
   }
@@ -61,7 +60,7 @@ void play(const RunDirectory& run, const Piece& piece, const std::stop_token& st
 
 }  // namespace
 
-bool decode(const RunDirectory& run, std::span<ReplayJob> jobs, const ReplayEffort& effort) {
+void decode(const RunDirectory& run, std::span<ReplayJob> jobs, const ReplayEffort& effort) {
   std::deque<SharedPackets> packets;
   std::vector<Piece> pieces;
   std::uint64_t all = 0;
@@ -80,9 +79,8 @@ bool decode(const RunDirectory& run, std::span<ReplayJob> jobs, const ReplayEffo
   std::atomic<std::uint64_t> done = 0;
   const auto work = [&](const Progress& progress) {
     Phones phones(run.settings().scenario);
-    for (std::size_t at = next++; at < pieces.size() && !effort.stop.stop_requested();
-         at = next++) {
-      play(run, pieces[at], effort.stop, phones);
+    for (std::size_t at = next++; at < pieces.size(); at = next++) {
+      play(run, pieces[at], phones);
       progress("Replaying absent outcomes", done += pieces[at].phones.size(), all);
     }
   };
@@ -93,7 +91,6 @@ bool decode(const RunDirectory& run, std::span<ReplayJob> jobs, const ReplayEffo
   work(effort.progress);
   for (std::future<void>& helper : helpers) helper.get();
   effort.progress("Replaying absent outcomes", all, all);
-  return !effort.stop.stop_requested();
 }
 
 }  // namespace layercast::inline results

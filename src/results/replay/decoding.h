@@ -4,7 +4,6 @@
 
 #include <cstdint>
 #include <span>
-#include <stop_token>
 #include <vector>
 
 #include "core/base/progress.h"
@@ -24,15 +23,14 @@ struct ReplayJob {
 struct ReplayEffort {
   // They are started for the purpose, and so have the caller's priority.
   std::uint32_t threads = 1;
-  // Once more outcomes than this wait, they are decoded and stored, and a stop loses no more. These
+  // Once more outcomes than this wait, they are decoded and stored, and a kill loses no more. These
   // take 36 MB, and exceed the 1% of a whole match that can be absent without need of an excuse.
   std::size_t most_waiting = 4'000'000;
-  std::stop_token stop;
   Progress progress = no_progress;
 };
 
 // The packets carry made-up bytes of the video's sizes, since no outcome depends on which they are.
-// So it needs none of the video's files. False if it was stopped, and no outcome is valid then.
-bool decode(const RunDirectory& run, std::span<ReplayJob> jobs, const ReplayEffort& effort);
+// So it needs none of the video's files.
+void decode(const RunDirectory& run, std::span<ReplayJob> jobs, const ReplayEffort& effort);
 
 }  // namespace layercast::inline results

@@ -2,6 +2,8 @@
 // store. Nothing rests on that: the verdict decodes whatever is lacking.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
 #include <optional>
 #include <thread>
@@ -29,13 +31,22 @@ class ReplayRounds {
   std::uint32_t arrived_ = 0;
 };
 
-// Runs those rounds from the first trouble of a node, for as long as it lives. They get only the
-// time that no other thread wants, and at most a quarter of the cores.
+// A program that uses OnAirReplays must call this if it is started under that name. It runs those
+// rounds for good, in time that no other thread wants, and on at most a quarter of the cores.
+inline constexpr const char* kReplayerName = "layercast-replays";
+void replay_in_idle_time(const Path& run_directory);
+
+// Has that done from the first trouble of a node, for as long as it lives. It takes a process of
+// its own, since no process can end before its idle threads have had a turn.
 class OnAirReplays {
  public:
   explicit OnAirReplays(const Path& run_directory);
+  OnAirReplays(const OnAirReplays&) = delete;
+  OnAirReplays& operator=(const OnAirReplays&) = delete;
+  ~OnAirReplays();
 
  private:
+  pid_t process_ = 0;
   std::jthread thread_;
 };
 

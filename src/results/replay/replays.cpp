@@ -48,7 +48,8 @@ void Replays::add(const SegmentOutcomes& outcomes, const std::optional<Plan>& pl
 const std::vector<ReplayCounts>& Replays::settle() {
   std::vector<ReplayJob> jobs = std::exchange(jobs_, {});
   const std::vector<std::uint16_t> groups = std::exchange(groups_, {});
-  if (jobs.empty() || !decode(run_, jobs, effort_)) return counts_;
+  if (jobs.empty()) return counts_;
+  decode(run_, jobs, effort_);
   auto group = groups.begin();
   for (const ReplayJob& job : jobs) {
     ReplayedSegment replayed = store_.find(job.segment, job.plan);

@@ -148,7 +148,7 @@ TEST_F(ReplaysTest, EachPhoneGetsWhatItsOwnLossesAllowOnAnyNumberOfThreads) {
   ASSERT_THAT(alone, testing::IsSupersetOf({kBothLayers, kBaseOnly, kNoLayer}));
   for (const std::uint32_t threads : {1, 3}) {
     std::vector jobs{ReplayJob{.segment = 0, .phones = {5}}, job};
-    ASSERT_TRUE(decode(directory(), jobs, {.threads = threads}));
+    decode(directory(), jobs, {.threads = threads});
     EXPECT_EQ(jobs.back().outcomes, alone);
   }
 }
@@ -205,11 +205,10 @@ TEST_F(ReplaysTest, ALongRoundThatIsStoppedKeepsTheSegmentsThatItFinished) {
   run->store(batches);
   ReplayRounds rounds(directory().path());
   rounds.next({});
-  std::stop_source source;
   const auto stop_after_a_save = [&](auto...) {
-    if (exists(directory().replays_file())) source.request_stop();
+    if (exists(directory().replays_file())) throw MachineFailure("killed");
   };
-  rounds.next({.most_waiting = 50, .stop = source.get_token(), .progress = stop_after_a_save});
+  EXPECT_THROW(rounds.next({.most_waiting = 50, .progress = stop_after_a_save}), MachineFailure);
   EXPECT_EQ(decoded_for_a_verdict(), 200);
 }
 
@@ -219,9 +218,8 @@ TEST_F(ReplaysTest, ARoundThatIsStoppedStoresNothingUnfinished) {
   run->store(batches);
   ReplayRounds rounds(directory().path());
   rounds.next({});
-  std::stop_source source;
-  rounds.next({.stop = source.get_token(), .progress = [&](auto...) { source.request_stop(); }});
-  EXPECT_TRUE(source.stop_requested());
+  const auto stop = [](auto...) { throw MachineFailure("killed"); };
+  EXPECT_THROW(rounds.next({.progress = stop}), MachineFailure);
   EXPECT_EQ(decoded_for_a_verdict(), 2500);
   EXPECT_THAT(reasons(), IsEmpty());
 }
