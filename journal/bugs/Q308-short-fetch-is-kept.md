@@ -16,7 +16,7 @@ The verdict missed only the batches of hosts with phones. It read the lack of an
 The two ways to lack them have a rule each.
 
 - **The directory lacks what the collectors have.** It holds the file `fetch-unfinished` from the first new report until it has all that any collector offered. Meanwhile it is never `kept`.
-- **The collectors lack what the towers have.** If a host has no batch of some segment, `kept` needs a tower's reports up to 2 s after that. A tower gives its marks and records in one stream.
+- **The collectors lack what the towers have.** If a host has no batch of some segment, `kept` needs a tower's reports up to 2 s after that. A tower gives its marks and records in one stream. To write that host off does without them.
 
 We did not ask for a tower's last word in every run. With no gap on any host, no mark of a tower can change a verdict. Nor did we fetch marks first: a stand-in's batches matter as much.
 

@@ -328,8 +328,9 @@ std::map<std::uint32_t, RangeSet> unreported_segments(const ReportStore& store,
   return unreported;
 }
 
-RangeSet unwitnessed_gaps(const RunSettings& settings, const Holdings& holdings,
-                          std::span<const Incarnation> records) {
+std::map<std::uint32_t, RangeSet> unwitnessed_gaps(const RunSettings& settings,
+                                                   const Holdings& holdings,
+                                                   std::span<const Incarnation> records) {
   const Scenario& scenario = settings.scenario;
   const RangeSet all({0, scenario.segments});
   std::uint64_t reach = 0;
@@ -349,9 +350,10 @@ RangeSet unwitnessed_gaps(const RunSettings& settings, const Holdings& holdings,
   // A tower records a segment up to the lead before that ends.
   const std::uint64_t ahead = (kLead + settings.head_start()) / scenario.times().frame_length();
   const RangeSet beyond({reach - std::min(reach, ahead), scenario.segments});
-  RangeSet gaps;
+  std::map<std::uint32_t, RangeSet> gaps;
   for (std::uint32_t host = 0; host < settings.hosts; ++host) {
-    if (settings.assignment().seats(host) > 0) gaps.add(beyond.without(reported[host]));
+    RangeSet own = beyond.without(reported[host]);
+    if (settings.assignment().seats(host) > 0 && !own.empty()) gaps[host] = std::move(own);
   }
   return gaps;
 }

@@ -69,10 +69,11 @@ RangeSet segments_accounted_for(const RunSettings& settings, const Holdings& hol
 std::map<std::uint32_t, RangeSet> unreported_segments(const ReportStore& store,
                                                       const RunSettings& settings);
 
-// The segments for which some host has no batch, and to whose end no tower's reports reach. Only
+// By host, the segments for which it has no batch, and to whose end no tower's reports reach. Only
 // a tower can tell that such a host hung, or had sealed more.
-RangeSet unwitnessed_gaps(const RunSettings& settings, const Holdings& holdings,
-                          std::span<const Incarnation> records);
+std::map<std::uint32_t, RangeSet> unwitnessed_gaps(const RunSettings& settings,
+                                                   const Holdings& holdings,
+                                                   std::span<const Incarnation> records);
 
 // Whether a host with no phones of its own has begun to report, and not the last segment. It owes
 // nothing, but may have played others' phones.

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -57,7 +58,7 @@ class Rulings {
   int format() const { return formats_.empty() ? kReportFormat : *formats_.begin(); }
   const SupervisorsWord& supervisors() const { return supervisors_; }
   // See unwitnessed_gaps(). Runs up to kFormatOfFirstStandIns were judged without that.
-  const RangeSet& unwitnessed() const { return unwitnessed_; }
+  const std::map<std::uint32_t, RangeSet>& unwitnessed() const { return unwitnessed_; }
 
  private:
   void add_lost_hosts(const Sightings& seen, WhileDown while_down, SegmentOutcomes& outcomes) const;
@@ -68,7 +69,7 @@ class Rulings {
   Absences absences_;
   std::optional<LostHosts> lost_;
   Previews previews_;
-  RangeSet unwitnessed_;
+  std::map<std::uint32_t, RangeSet> unwitnessed_;
   std::uint32_t segments_reported_ = 0;
   // Some report shows that the run lasted for so many segments.
   std::uint32_t segments_come_ = absences_.segments_recorded();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -44,7 +45,7 @@ class OutcomeReader {
   std::uint32_t segments_aired() const { return rulings_->segments_recorded(); }
   int format() const { return rulings_->format(); }
   const SupervisorsWord& supervisors() const { return rulings_->supervisors(); }
-  const RangeSet& unwitnessed() const { return rulings_->unwitnessed(); }
+  const std::map<std::uint32_t, RangeSet>& unwitnessed() const { return rulings_->unwitnessed(); }
   const RunEnd& end() const { return *end_; }
   const Damage& damage() const { return damage_; }
 

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <deque>
 #include <future>
+#include <map>
 
 #include "results/outcomes/outcome_reader.h"
 
@@ -24,7 +25,9 @@ class ReadAhead {
 
   const RunEnd& end() const { return readers_.front().end(); }
   const SupervisorsWord& supervisors() const { return readers_.front().supervisors(); }
-  const RangeSet& unwitnessed() const { return readers_.front().unwitnessed(); }
+  const std::map<std::uint32_t, RangeSet>& unwitnessed() const {
+    return readers_.front().unwitnessed();
+  }
   int format() const { return readers_.front().format(); }
   std::uint32_t segments() const { return segments_; }
   std::uint32_t segments_reported() const { return readers_.front().segments_reported(); }

@@ -86,14 +86,6 @@ Sentences partial_copy(const RunSettings& /*settings*/, const Verdict& verdict) 
   return {"The fetch of its reports has not ended. `report --cluster` fetches the rest."};
 }
 
-// It is said only if nothing else keeps the run from being kept.
-Sentences silent_towers(const RunSettings& /*settings*/, const Verdict& verdict) {
-  if (verdict.unwitnessed.empty() || !verdict.reasons.empty()) return {};
-  return {
-      fmt::format("A host was away in {}, and no tower has reported that far. It may have hung.",
-                  describe(verdict.unwitnessed, "segment"))};
-}
-
 std::uint64_t misses_in_doubt(const Counts& counts) {
   return counts.misses.by_cause[static_cast<std::size_t>(Cause::kInDoubt)];
 }
@@ -201,6 +193,14 @@ Sentences doubtful_groups(const RunSettings& settings, const Verdict& verdict) {
     found.push_back(fmt::format("In doubt, since {}: {}.", lacking_witness(doubt), places(hosts)));
   }
   return found;
+}
+
+// It is said only if nothing else keeps the run from being kept.
+Sentences silent_towers(const RunSettings& /*settings*/, const Verdict& verdict) {
+  if (verdict.unwitnessed.empty() || !verdict.reasons.empty()) return {};
+  return {
+      fmt::format("No tower has reported the time in which a host was away, and may have hung: {}.",
+                  places(verdict.unwitnessed))};
 }
 
 Sentences unseen_groups(const RunSettings& settings, const Verdict& verdict) {

@@ -299,6 +299,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
         faults_perhaps_lifted(settings.scenario, verdict, supervisors);
     verdict.is_partly_copied = was_partly_copied || run.is_partly_copied();
     verdict.unwitnessed = reader.unwitnessed();
+    for (const std::uint32_t host : evidence.written_off()) verdict.unwitnessed.erase(host);
   }
   verdict.lacks_plans &= extent == Extent::kWholeRun;
   rule(settings, verdict);

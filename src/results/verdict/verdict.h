@@ -86,8 +86,8 @@ struct Verdict {
   RangeSet differing_decodes;
   // A copying of reports into the directory began, and has not ended.
   bool is_partly_copied = false;
-  // See Rulings::unwitnessed().
-  RangeSet unwitnessed;
+  // See Rulings::unwitnessed(). A write-off does without the towers' word on that host too.
+  std::map<std::uint32_t, RangeSet> unwitnessed;
   // Those that were heard, but whose plan is not in the directory.
   RangeSet no_stored_plan;
   // The run is over, and those leave its promise of one plan unchecked. Earlier releases let them
