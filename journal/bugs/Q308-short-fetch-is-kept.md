@@ -28,4 +28,4 @@ A killed `run` leaves its directory `incomplete` until a fetch, even if it had e
 
 ## Tests
 
-`partial_evidence_test.cpp` stops a tower's reports at every point of seeded hangs.
+`partial_evidence_test.cpp` stops a tower's reports at every point of seeded hangs, and case Q308 withholds them from a real run. Both catch the planted bug `part-of-the-reports-trusted`.

@@ -140,6 +140,13 @@ BUGS = {
             "Receiver.AStopCostsOnlyTheRunningCohortWhichGetsNoSecondTry",
         ),
         BugOfACase(
+            "part-of-the-reports-trusted",
+            "Q308",
+            "kept without the towers",
+            "results",
+            "PartialEvidence.ADirectoryIsIncompleteUntilItsCopyHasEnded",
+        ),
+        BugOfACase(
             "late-try-counted",
             "KA10b",
             "counted after the deadline",

@@ -90,11 +90,13 @@ class Histories : public testing::TestWithParam<unsigned> {
     ModelRun& run = runs.at(id);
     const TemporaryDirectory folder;
     RunDirectory directory = RunDirectory::create(folder / "run", run.settings);
+    bool was_marked = false;
     await([&] {
       Copy copy;
+      const auto look = [&](auto... /*progress*/) { was_marked |= directory.is_partly_copied(); };
       for (const Instant limit = BootClock::now() + kPatience;
            !(copy.whole || copy.of_all_collectors) && BootClock::now() < limit;) {
-        copy = fetch(directory, cluster_.directory, {}, [](auto... /*progress*/) {});
+        copy = fetch(directory, cluster_.directory, {}, look);
       }
       if (writes_off) directory.write_off({0, 1});
       for (bool is_heard = false; !std::exchange(is_heard, true);) {
@@ -104,6 +106,8 @@ class Histories : public testing::TestWithParam<unsigned> {
       }
     });
     EXPECT_EQ(on_disk(directory.outcomes_file(), id), run.acknowledged) << "run " << id;
+    EXPECT_EQ(was_marked, run.acknowledged > 0);
+    EXPECT_FALSE(directory.is_partly_copied());
     if ((run.is_owed() && !writes_off) || !noted_whole_.insert(id).second) return;
     run.was_whole = true;
     for (auto& [earlier, other] : runs) {
