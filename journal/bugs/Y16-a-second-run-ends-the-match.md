@@ -13,6 +13,6 @@ Found by: a model's independent check of 491e7f72.
   only if no other has come since. The loser looks again, and finds the winner.
 - Not built: a lease in etcd. Its keys do not outlast a rebuild of the store, and a run on air has no operator that could renew it.
 - What is left: if no tower takes the last stored run within 6 s, it counts as one that they cannot read. Otherwise a damaged record would lock
-  everybody out. A run that has yet to begin can be replaced in that case, but never one on air.
+  everybody out. A run that has yet to begin can be replaced in that case, but never one on air. [KB28](KB28-waiting-run-is-replaced.md) has since ended that.
 - Cost: one more read of the store, and up to 2 s just after a tower has restarted and has yet to find the time.
 - Test: case Y16, `AirHolder.*` and `StoreClientTest.OneRunAloneBeginsRightAfterAnother`.

@@ -2,8 +2,8 @@
 
 import signal
 
-from cases.harness.case import conclude, need
-from cases.harness.cluster import FOUR_PHONES, small_cluster
+from cases.harness.case import conclude, need, wait_for
+from cases.harness.cluster import FOUR_PHONES, STORES, TOWERS, cluster_with_far, small_cluster
 from cases.harness.commands import as_json, sets, summary
 from cases.harness.processes import family, send, words_of
 from cases.marks import fault_case
@@ -24,6 +24,19 @@ def test_a_second_run_does_not_end_one_between_its_last_block_and_its_deadline()
     second.wait()
     verdict = first.result()
     conclude(not verdict["unreported"], f"{summary(verdict)}; the second said: {second.said}")
+
+
+@fault_case("KB28")
+def test_a_run_that_waits_for_the_towers_is_not_replaced_meanwhile():
+    """They do not hear the store until the second run has given up."""
+    cluster, parted_from = cluster_with_far(TOWERS, 1, FOUR_PHONES)
+    need(wait_for(lambda: as_json("status", cluster.path)["ready"], 60), "it did not get ready")
+    with parted_from(STORES):
+        first = cluster.run("first", "--segments=1", "--wait=200")
+        need(wait_for(cluster.runs, 60), f"the first run was not stored: {first.said}")
+        second = cluster.run("second", "--segments=1", "--wait=3")
+        need(second.refused(), second.said)
+    conclude(first.goes_on_air(), f"the first said: {first.said}; the second: {second.said}")
 
 
 @fault_case("Q306", cores=1)

@@ -105,7 +105,7 @@ class Rehearsal {
       });
     };
     if (!await(has_news_of_a_tower, BootClock::now() + options_.patience)) refuse_unready(nodes());
-    if (!options_.replace) await_free_air(0);
+    if (!options_.replace) await_free_air(0, 2 * kLinkTimeout);
     // The other run's faults may be all that is in the way. They stay until the rest have passed.
     pass_trial();
     if (!options_.replace) refuse_to_lift_faults();
@@ -167,7 +167,12 @@ class Rehearsal {
       std::uint64_t last = 0;
       ask_store([&](StoreClient& store) { last = store.last_serial(options_.patience); });
       looks_for_others_ = true;
-      await_free_air(last);
+      if (!await_free_air(last, 2 * kLinkTimeout) && is_readable(last) &&
+          !await_free_air(last, options_.patience)) {
+        throw MachineFailure(
+            "no tower hears the store, whose last run may be about to go on air. --wait gives "
+            "them longer");
+      }
       publish_settings(known_serial, last);
     }
   }
@@ -267,20 +272,34 @@ class Rehearsal {
     return poll_until(loop_, stop_, done_or_replaced, limit);
   }
 
-  // Until a tower has taken the run with this serial, and none is still finding its run's time. A
-  // run that no tower takes within the limit is one that they cannot read.
-  void await_free_air(std::uint64_t serial) {
+  // Until a tower has taken the run with this serial, and none is still finding its run's time.
+  // Returns whether one has taken it.
+  bool await_free_air(std::uint64_t serial, Duration limit) {
+    std::uint64_t highest = 0;
     const auto can_tell = [&] {
-      std::uint64_t highest = 0;
+      bool is_finding_the_time = false;
       for (const NodeState& state : monitor_.nodes()) {
         if (!state.reachable) continue;
-        if (state.status.on_air && !state.status.run_on_air) return false;
+        is_finding_the_time |= state.status.on_air && !state.status.run_on_air;
         highest = std::max({highest, state.status.serial, state.status.highest_serial});
       }
-      return highest >= serial;
+      return highest >= serial && !is_finding_the_time;
     };
-    await(can_tell, BootClock::now() + 2 * kLinkTimeout);
+    await(can_tell, BootClock::now() + limit);
     await([this] { return !may_an_unheard_host_play(monitor_.nodes()); }, Instant::max());
+    return highest >= serial;
+  }
+
+  // No tower will ever take a run whose record is damaged, so that must not keep others out.
+  bool is_readable(std::uint64_t serial) {
+    bool found = false;
+    ask_store([&](StoreClient& store) {
+      try {
+        found = store.newer_run(serial - 1, options_.patience).has_value();
+      } catch (const BadInput&) {
+      }
+    });
+    return found;
   }
 
   // A run's faults may hold every node that could speak of it. Their supervisors know its end.
