@@ -12,7 +12,7 @@ A late try at home went before a guest's decode only if the home had the whole b
 A batch names the phones that it began while they were present, and was late with. Those count first, whatever slots were missing. [KC1](KC1-guest-hides-a-relabelled-miss.md) has the same fix.
 
 A parent records the segments that its child had sealed while no collector took them. If such a batch is lacking and a stand-in played that host's phones, the run is `incomplete` until the host reports or is written off.
-That also covers a host which comes back on an empty disk (KB2).
+So it is if the collectors have lost reports of that time, as after a restore.
 
 A host that vanishes while its reports flow may have had a late try in its last second. It leaves the same evidence as one that had none, so its guests count.
 

@@ -123,6 +123,7 @@ class Inquest {
   // `own` are the host's records.
   Silence look_into(std::uint32_t host, Range segments, std::span<const Incarnation> own) {
     Silence silence{.segments = segments, .sealed = unsaved_[host].shared_with(RangeSet(segments))};
+    silence.forgotten = forgotten_.shared_with(RangeSet(segments));
     for (const Incarnation& record : own) {
       if (record.previous && record.previous->death != Death::kKilled) {
         note_end(*record.previous, own, silence);
@@ -417,11 +418,11 @@ bool LostHosts::may_have_played(std::uint32_t host, std::uint32_t segment) const
   return last.is_still_fed && !last.is_final && segment >= last.segments.begin;
 }
 
-bool LostHosts::is_known_to_have_played(std::uint32_t host, std::uint32_t segment) const {
+bool LostHosts::may_lack_a_batch(std::uint32_t host, std::uint32_t segment) const {
   const auto found = silences_.find(host);
   return format_ > kFormatOfFirstStandIns && found != silences_.end() &&
          std::ranges::any_of(found->second, [segment](const Silence& silence) {
-           return silence.sealed.contains(segment);
+           return silence.sealed.contains(segment) || silence.forgotten.contains(segment);
          });
 }
 

@@ -71,6 +71,8 @@ struct Silence {
   bool is_still_fed = false;
   // Those that it sealed, by its parents' word.
   RangeSet sealed;
+  // Those whose batches the collectors may have had, and lost.
+  RangeSet forgotten;
   // It begins just where a process that said goodbye ended, and no parent knows of a later batch.
   bool follows_a_goodbye = false;
 };
@@ -91,8 +93,8 @@ class LostHosts {
 
   // Beside its stand-ins, and its late tries would go before their decodes.
   bool may_have_played(std::uint32_t host, std::uint32_t segment) const;
-  // The same, but a parent knows that there was a batch.
-  bool is_known_to_have_played(std::uint32_t host, std::uint32_t segment) const;
+  // The same, but a parent knows that there was a batch, or the collectors may have lost one.
+  bool may_lack_a_batch(std::uint32_t host, std::uint32_t segment) const;
 
   // The hosts that are still expected to report.
   std::set<std::uint32_t> awaited() const;

@@ -93,9 +93,9 @@ void Rulings::add_lost_hosts(const Sightings& seen, WhileDown while_down,
     HostOutcomes& host = outcomes.hosts[index];
     if (!host.seats.empty()) continue;
     const std::optional<WhileDown> ruled = lost_->rule(index, outcomes.segment, seen, while_down);
-    host.is_awaited = (!ruled && lost_->may_have_played(index, outcomes.segment)) ||
-                      (seen.stood_in_for.contains(index) &&
-                       lost_->is_known_to_have_played(index, outcomes.segment));
+    host.is_awaited =
+        (!ruled && lost_->may_have_played(index, outcomes.segment)) ||
+        (seen.stood_in_for.contains(index) && lost_->may_lack_a_batch(index, outcomes.segment));
     if (!ruled) continue;
     host.seats.assign(settings_.assignment().seats(index), ruled->outcome);
     host.doubt = ruled->doubt;

@@ -117,6 +117,14 @@ TEST_F(StandInsTest, ALostHomeIsAwaitedIfItsParentKnowsOfABatchThatGuestsWouldRe
   EXPECT_EQ(json()["verdict"], "kept");
 }
 
+TEST_F(StandInsTest, SoIsOneWhoseBatchTheCollectorsMayHaveLost) {
+  for (const std::uint32_t segment : {2, 3}) batch(0, segment).guests = {guests_of(1, {0, 4})};
+  lose_the_home();
+  const Incarnation::Unsaved lost{kSupervisorWriter, {2, 3}, 5};
+  run->store({seal(Incarnation{.run = kRun, .host = kFirstTowerWriter, .id = 7, .unsaved = lost})});
+  EXPECT_THAT(reasons(), testing::ElementsAre("host-2 has not reported segment 2."));
+}
+
 // KB1.
 TEST_F(StandInsTest, ALateGuestTakesNoLayerFromAHomeThatRanOutOfSlots) {
   std::ranges::fill(home().outcomes, Outcome{1, Cause::kFeed});
