@@ -11,6 +11,18 @@ each first. Where a fix left something over, the end of its file says what.
 
 - [Z101](bugs/Z101-replays-delay-a-large-verdict.md): Replays run on the operator's cores alone, so a large crowd that loses more hosts than stand-ins have room for waits minutes for its verdict
 
+## The evidence of absence
+
+- [Q940](bugs/Q940-overload-passes-for-a-cut.md): Overloaded hosts are excused as `cut_off`, though nothing was cut
+- [KB11](bugs/KB11-crash-between-records-and-a-restore.md): A crash between two records of the towers is `gone` after a restore
+- [KB13](bugs/KB13-slow-starts-pass-for-down.md): Some slow starts pass for `down`
+- [KB14](bugs/KB14-two-freezes-make-a-reading-young.md): Two freezes within 50 ms make a reading look young
+- [KB10](bugs/KB10-replays-have-no-clock.md): An absence can still hide an overload or a crash
+- [KB17](bugs/KB17-leap-of-the-boot-clock.md): A leap of the boot clock reads as a pause
+- [KB16](bugs/KB16-crashed-guest-receiver-fails-its-list.md): One guest's crash fails all guests of its receiver
+- [KB35](bugs/KB35-brief-pause-in-the-head-start.md): A brief pause in the head start leaves a cohort in doubt
+- [KB36](bugs/KB36-needless-doubt-at-edges.md): Five edges leave needless doubt
+
 ## Left over from fixes
 
 - [V355](bugs/V355-host-begins-in-the-past.md),
