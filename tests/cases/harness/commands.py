@@ -28,7 +28,7 @@ def as_json(*words):
 
 
 def could_replace(status):
-    """By the JSON of `status`: nothing is in the way of a run, unless it is one that has the air."""
+    """By the JSON of `status`: nothing is in the way of a run, but one that has the air."""
     return all(obstacle.endswith("end it with --replace") for obstacle in status["obstacles"])
 
 

@@ -9,8 +9,8 @@ from promises.judge.export import Cause, Mask, Numbers
 from promises.run_directory import Batch, Guests, Settings
 
 # A report's rank is its standing, and then its layer: the lower, but of OTHER the higher. Of equals
-# the home's counts, and then the one of the lowest host. So a rank ends with 0 at home, or else with
-# the stand-in's number from 1.
+# the home's counts, and then the one of the lowest host. So a rank ends with 0 at home, or else
+# with the stand-in's number from 1.
 LAYER, STANDING = 1 << 32, 1 << 40
 TOP_LAYER = 16
 

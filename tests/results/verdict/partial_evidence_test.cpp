@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "core/base/random.h"
-#include "support/stored_run.h"
 #include "results/verdict/verdict.h"
+#include "support/stored_run.h"
 
 namespace layercast {
 namespace {
