@@ -74,7 +74,7 @@ bool StandIns::apply(const Home& home, std::uint32_t seats, HostOutcomes& host) 
     host.doubt = Doubt::kNone;
   }
   if (was_unreported) host.unreport_gap();
-  return differ;
+  return differ && host.missing_slots.empty();
 }
 
 }  // namespace layercast::inline results

@@ -34,7 +34,7 @@ class StandIns {
   };
 
   static std::vector<Contender> own_contenders(const Home& home, const HostOutcomes& host);
-  // Returns whether two timely decodes of one phone differ.
+  // Returns whether two timely decodes of the whole block differ.
   static bool apply(const Home& home, std::uint32_t seats, HostOutcomes& host);
 
   PhoneAssignment assignment_;
