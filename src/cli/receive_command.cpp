@@ -76,7 +76,7 @@ class ReceiveCommand : public Command {
     LiveConsole console(stats_);
     Loop loop;
 
-    HlsWindow window;
+    HlsWindow window(std::chrono::round<MediaTime>(frame));
     std::optional<PlayerSite> site;
     if (http_) site.emplace(parse_http_place(*http_), session.name, window);
     // A named pipe waits here for its player, and no packet should grow stale meanwhile.
@@ -84,7 +84,8 @@ class ReceiveCommand : public Command {
     if (out_ || (!site && content != StreamContent::kBytes)) {
       const Path path = out_.value_or("-");
       const std::string name = path == "-" ? "standard output" : path.string();
-      output.emplace(loop, open_output(path, name), name, frame, console.complainer());
+      output.emplace(loop, open_output(path, name), name, frame, session.timeline().deadline(0),
+                     console.complainer());
     }
     const Descriptor socket = listen_to(url);
     announce(fmt::format("Listening to {} on {}", in_quotes(session.name), url.text()));
@@ -92,19 +93,29 @@ class ReceiveCommand : public Command {
     if (content == StreamContent::kBytes)
       announce("It has no video that could be played, so its layers are only verified and counted");
 
+    ReceptionLog log(session, stream, console);
     const auto play = [&](std::uint32_t segment, const Clip& clip, bool leads_in) {
-      if (output) output->write(clip, leads_in);
+      if (!output || output->write(clip, leads_in)) log.hand_on(segment);
       if (site) window.add(segment, clip);
     };
     Unpacker unpacker(loop, content, frame, play, console.complainer());
-    ReceptionLog log(session, stream, console);
-    const auto tell = [&](const ReceiveReport& report) {
-      log.add(report);
-      if (site) site->set_status(log.status());
+    const auto unpack = [&](PlayedSegment played) {
+      if (content == StreamContent::kBytes) log.hand_on(played.segment);
+      unpacker.add(std::move(played));
     };
-    LiveReceiver receiver(loop, session, stream, socket, url.text(),
-                          {[&](PlayedSegment played) { unpacker.add(std::move(played)); }, tell,
-                           console.complainer()});
+    const auto tell = [&] {
+      const bool has_told =
+          log.tell([&](std::uint32_t segment) { return unpacker.holds(segment); });
+      if (has_told && site) site->set_status("At the receiver, " + log.status());
+    };
+    const Subscription telling = loop.every(5ms, tell);
+    const auto complain = [&](const Complaint& complaint) {
+      console.complain(complaint);
+      if (site) site->set_status("The broadcast has stopped: " + complaint.text);
+    };
+    LiveReceiver receiver(
+        loop, session, stream, socket, url.text(),
+        {unpack, [&](const ReceiveReport& report) { log.add(report); }, complain});
     bool is_interrupted = false;
     const Subscription interrupt = loop.on_signal(SIGINT, [&] { is_interrupted = true; });
     const Subscription terminate = loop.on_signal(SIGTERM, [&] { is_interrupted = true; });
@@ -126,6 +137,7 @@ class ReceiveCommand : public Command {
     };
     run_until([&] { return is_interrupted || has_written_all(); });
     loop.run_until(has_written_all, 1s);
+    log.tell([](std::uint32_t /*any*/) { return false; });
     announce("Segments: " + log.totals());
     return is_in_vain && !log.has_played() ? ExitStatus::kNotKept : ExitStatus::kSuccess;
   }

@@ -22,7 +22,17 @@ ReceptionLog::ReceptionLog(const LiveSession& session, std::size_t stream, LiveC
       console_(console),
       segments_(session.announcement.streams[stream].layers + 1) {}
 
-void ReceptionLog::add(const ReceiveReport& report) {
+bool ReceptionLog::tell(const std::function<bool(std::uint32_t)>& may_yet_go) {
+  const std::size_t before = waiting_.size();
+  for (; !waiting_.empty() && !may_yet_go(waiting_.front().segment); waiting_.pop_front()) {
+    ReceiveReport& report = waiting_.front();
+    if (handed_on_.erase(report.segment) == 0) report.rendition = 0;
+    tell_of(report);
+  }
+  return waiting_.size() < before;
+}
+
+void ReceptionLog::tell_of(const ReceiveReport& report) {
   constexpr std::uint32_t kMostLinesOfGap = 10'000;
   for (std::uint32_t back = std::min(report.unheard_before, kMostLinesOfGap); back > 0; --back)
     console_.record(stats_of({.segment = report.segment - back}));

@@ -1,6 +1,9 @@
 // Tells of each segment that `receive` gets or misses, and counts them.
 #pragma once
 
+#include <deque>
+#include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,7 +16,11 @@ class ReceptionLog {
  public:
   ReceptionLog(const LiveSession& session, std::size_t stream, LiveConsole& console);
 
-  void add(const ReceiveReport& report);
+  // A segment is a miss unless the output has taken it.
+  void hand_on(std::uint32_t segment) { handed_on_.insert(segment); }
+  void add(const ReceiveReport& report) { waiting_.push_back(report); }
+  // Tells of those that were added, up to the first that `may_yet_go`. Returns whether it told any.
+  bool tell(const std::function<bool(std::uint32_t segment)>& may_yet_go);
 
   // The latest segment, and the totals.
   const std::string& status() const { return status_; }
@@ -21,6 +28,7 @@ class ReceptionLog {
   bool has_played() const;
 
  private:
+  void tell_of(const ReceiveReport& report);
   double delay_ms(const ReceiveReport& report) const;
   nlohmann::ordered_json stats_of(const ReceiveReport& report) const;
 
@@ -28,6 +36,8 @@ class ReceptionLog {
   const char* noun_;
   LiveConsole& console_;
   std::vector<std::uint64_t> segments_;  // By rendition, from none.
+  std::deque<ReceiveReport> waiting_;
+  std::set<std::uint32_t> handed_on_;
   std::string status_;
 };
 

@@ -82,6 +82,13 @@ std::optional<Complaint> complaint_of_size(const SendReport& report, const Rendi
   if (dropped == report.renditions.end() && report.keeps_promises) return std::nullopt;
   if (dropped == report.renditions.end() && !is_oversize)
     return Complaint{"promises", "this plan has less FEC than its promises need"};
+  if (!is_oversize && report.packets > 0) {
+    return Complaint{"no slots",
+                     fmt::format("the plan has no slots for rendition {} of segment {}: it is "
+                                 "nobody's target, or a peak that is shed",
+                                 dropped - report.renditions.begin() + 1, report.segment),
+                     false, report.left_out};
+  }
   const char* limit = scenario.coding.packets.empty() ? "the budget" : "coding.packets";
   std::string text = fmt::format("segment {} is too large for {}, so ", report.segment, limit);
   if (report.packets == 0) {
@@ -89,7 +96,7 @@ std::optional<Complaint> complaint_of_size(const SendReport& report, const Rendi
   } else if (report.keeps_promises) {
     text += fmt::format("it goes without rendition {}.", dropped - report.renditions.begin() + 1);
   } else {
-    text += fmt::format("it goes in renditions {}, with less FEC than their promise needs.",
+    text += fmt::format("it goes in renditions {}, with less FEC than was planned.",
                         stats_of(report)["sent"].dump());
   }
   text += fmt::format(" Raise {}, or encode less:", limit);

@@ -9,6 +9,7 @@
 #include "cli/scenario_options.h"
 #include "core/api/announcing.h"
 #include "core/coding/header/sizes.h"
+#include "core/scenario/wire.h"
 #include "live/session.h"
 
 namespace layercast::inline cli {
@@ -41,9 +42,16 @@ SendStation::SendStation(const StationOptions& options)
       console_(options.stats) {}
 
 void SendStation::check_mtu(const Scenario& planned) const {
-  // A standard carrier's plan pays for the fragments, and loses a packet with any of its slots.
-  if (planned.carrier && (planned.carrier->is_standard || planned.packet_slots() > 1)) return;
   const std::int64_t payload = largest_payload(planned);
+  // A standard carrier's plan pays for fragments, and loses a packet with any of its slots.
+  if (planned.carrier && (planned.carrier->is_standard || planned.packet_slots() > 1)) {
+    const std::size_t datagram = datagram_bytes(payload, 1, planned.coding.signing);
+    if (socket_.fragments_of(datagram) <= ip_fragments(datagram)) return;
+    throw BadInput(fmt::format(
+        "this route cuts each packet into {} fragments, and the plan pays for {}: send over IPv4 "
+        "with an MTU of {}, or raise this route's MTU",
+        socket_.fragments_of(datagram), ip_fragments(datagram), kMtuBytes));
+  }
   const auto room = static_cast<std::int64_t>(socket_.largest_datagram() -
                                               datagram_bytes(0, 1, planned.coding.signing));
   if (payload <= room) return;

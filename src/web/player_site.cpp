@@ -15,6 +15,8 @@ namespace layercast::inline web {
 namespace {
 
 constexpr std::size_t kThreads = 2;
+// Half of the files that a process may usually open.
+constexpr std::size_t kMostDownloads = 512;
 
 constexpr const char* kPage = R"(<!DOCTYPE html>
 <html lang="en">
@@ -52,7 +54,7 @@ PageServer::Place parse_http_place(const std::string& text) {
         "machines too, and not " +
         in_quotes(text));
   }
-  return {.address = address, .port = *port};
+  return {.address = address, .port = *port, .audience = kMostDownloads};
 }
 
 PlayerSite::PlayerSite(const PageServer::Place& place, std::string title, const HlsWindow& window)
@@ -90,6 +92,7 @@ PageAnswer PlayerSite::answer_for(const std::string& name) const {
     return {.type = "application/json",
             .body = json_text({{"title", title_},
                                {"status", status_},
+                               {"newest", window_.newest()},
                                {"can_start", window_.has_enough_to_start()}})};
   }
   if (name == "live.m3u8") {

@@ -1,6 +1,8 @@
 """The bugs that are open. Their tests are expected to fail."""
 
 OPEN = {
+    "Q706",
+    "KB34",
     "V478",
     "V455",
     "V357",

@@ -109,6 +109,10 @@ def test_a_segment_that_is_too_large_keeps_its_lowest_rendition(
     ).stderr
     assert [line["sent"] for line in lines_of(tmp_path / "sent")[3:]] == [[1, 2]] * 3, told
 
+    words = studio.send_words(low, tmp_path / "heavy.ts")
+    told = studio.layercast(*words, "--set=coding.packets=[25, 47]").stderr
+    assert "Raise coding.packets" in told and "Left out (too large): 15 pictures" in told
+
 
 @pytest.mark.needs(clock=True)
 def test_what_a_live_encoder_gives_at_its_end_is_all_sent_but_a_long_rush_is_not(
@@ -262,6 +266,8 @@ def test_a_small_mtu_and_no_multicast_get_their_cures_and_a_carrier_may_fragment
     studio.scenario.write_text(ON_NR)
     sent = send_where_mtu_is(1500, *studio.send_words(low))
     assert sent.returncode == 0 and "does not take" not in sent.stderr, sent.stderr
+    refusal = send_where_mtu_is(600, *studio.send_words(low))
+    assert refusal.returncode == 2 and "the plan pays for" in refusal.stderr
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs the package strace")
@@ -349,6 +355,62 @@ def test_a_browser_plays_the_page_through_changes_of_quality(
     assert browser.run(SKIPPED_AT_THE_START) < 1
     assert "in rendition 2" in browser.text("p")
     browser.assert_sound()
+
+
+SHOWN = 'return document.querySelector("video").getVideoPlaybackQuality().totalVideoFrames'
+
+
+@pytest.mark.needs(clock=True)
+def test_the_page_plays_on_after_a_restart_of_the_receiver_and_tells_of_the_end(
+    studio: Studio, browser: Browser, tmp_path: Path
+) -> None:
+    """The second video has no sound, and earlier timestamps."""
+    small = ("-s", "160x90", "-crf", 40)
+    videos = (
+        encode(tmp_path / "first.ts", 60, *small, "-output_ts_offset", 600),
+        encode(tmp_path / "second.ts", 60, *small, "-an"),
+    )
+    (tmp_path / "none").touch()
+    studio.layercast(*studio.send_words(tmp_path / "none"), *ONE_RENDITION, status=2)
+    port = "0"
+    with studio.relaying():
+        for video in videos:
+            (tmp_path / "out.ts").unlink(missing_ok=True)
+            receiver = studio.receive("--http", port)
+            assert receiver.stderr
+            url = receiver.stderr.readline().split()[-1]
+            if port == "0":
+                browser.open(url)
+            port = url.split(":")[-1].strip("/")
+            sender = studio.start(*studio.send_words(video), *ONE_RENDITION)
+            counts = [browser.run(SHOWN)]
+
+            def has_played() -> bool:
+                counts.append(browser.run(SHOWN))
+                is_long = sum(max(0, b - a) for a, b in zip(counts, counts[1:])) > 25
+                return is_long and (video == videos[0] or counts != sorted(counts))
+
+            await_that(lambda: has_played() or sender.poll() is not None)
+            assert sender.poll() is None and "s further behind" in browser.text("p")
+            sender.kill()
+            await_that(lambda: "has stopped" in browser.text("p"))
+            receiver.kill()
+            receiver.wait()
+
+
+@pytest.mark.needs(clock=True)
+def test_a_segment_that_the_player_did_not_take_is_a_miss(studio: Studio, tmp_path: Path) -> None:
+    """Its reader has gone before the first."""
+    video = encode(tmp_path / "in.ts", 2, "-s", "160x90", "-crf", 40)
+    (tmp_path / "none").touch()
+    scenario = (*ONE_RENDITION, "--set=deadline_ms=3000")
+    studio.layercast(*studio.send_words(tmp_path / "none"), *scenario, status=2)
+    receiver = studio.start("receive", studio.session, "--from", f"udp://127.0.0.1:{studio.port}")
+    assert receiver.stdout and receiver.stderr and "Listening" in receiver.stderr.readline()
+    receiver.stdout.close()
+    studio.start(*studio.send_words(video), *scenario)
+    studio.pass_on(lambda: receiver.poll() is not None)
+    assert re.search(r"Segments: 0 in \w+ 1, [1-9]\d* missed", receiver.stderr.read())
 
 
 @pytest.mark.needs(cores=3, faults=True)

@@ -27,6 +27,7 @@ using asio::ip::tcp;
 
 constexpr auto kTimeToAsk = 10s;
 constexpr auto kTimeToListen = 60s;
+constexpr auto kLongestStandstill = 20s;
 constexpr auto kAcceptRetry = 100ms;
 
 struct RequestHead {
@@ -76,7 +77,10 @@ bool names_loopback(const std::string& host) {
 class PageServer::State {
  public:
   State(const Place& place, std::size_t threads, Answerer answer)
-      : is_secure_(place.keys.has_value()), answer_(std::move(answer)), answerers_(threads) {
+      : is_secure_(place.keys.has_value()),
+        audience_(place.audience),
+        answer_(std::move(answer)),
+        answerers_(threads) {
     if (place.keys) use_cluster_keys(tls_.native_handle(), *place.keys);
     acceptor_ = listen_on(context_, place.address, place.port, place.reuse_port);
     port_ = acceptor_.local_endpoint().port();
@@ -100,6 +104,11 @@ class PageServer::State {
     asio::ip::address from;
     std::string text;  // The request, and then the answer.
     bool is_being_answered = false;
+    std::chrono::steady_clock::time_point moves_until{};  // For an audience.
+
+    bool is_served() const {
+      return is_being_answered || std::chrono::steady_clock::now() < moves_until;
+    }
   };
   using Visitor = std::shared_ptr<Visit>;
 
@@ -116,14 +125,14 @@ class PageServer::State {
   }
 
   bool make_room() {
-    if (visitors_.size() < kMostConnections) return true;
+    if (visitors_.size() < audience_.value_or(kMostConnections)) return true;
     std::map<asio::ip::address, std::size_t> open;
     for (const Visitor& visitor : visitors_) ++open[visitor->from];
     const auto crowding = [&open](const Visitor& visitor) -> std::size_t {
-      return visitor->is_being_answered ? 0 : open.at(visitor->from);
+      return visitor->is_served() ? 0 : open.at(visitor->from);
     };
     const Visitor oldest = *std::ranges::max_element(visitors_, {}, crowding);
-    if (oldest->is_being_answered) return false;
+    if (oldest->is_served()) return false;
     dismiss(oldest);
     return true;
   }
@@ -185,7 +194,15 @@ class PageServer::State {
     visitor->is_being_answered = false;
     dismiss_after(visitor, kTimeToListen);
     with_stream(visitor, [&](auto& stream) {
-      asio::async_write(stream, asio::buffer(visitor->text), then(visitor, &State::part));
+      const auto note_progress = [this, visitor](const std::error_code& error, std::size_t bytes) {
+        if (audience_ && !error) {
+          visitor->moves_until = std::chrono::steady_clock::now() + kLongestStandstill;
+          dismiss_after(visitor, kTimeToListen);
+        }
+        return asio::transfer_all()(error, bytes);
+      };
+      asio::async_write(stream, asio::buffer(visitor->text), note_progress,
+                        then(visitor, &State::part));
     });
   }
 
@@ -195,6 +212,7 @@ class PageServer::State {
   }
 
   const bool is_secure_;
+  const std::optional<std::size_t> audience_;
   const Answerer answer_;
   asio::ssl::context tls_{asio::ssl::context::tls_server};
   asio::io_context context_;

@@ -48,6 +48,8 @@ class PageServer {
     // With these, it speaks mutual TLS.
     std::optional<Keys> keys;
     bool reuse_port = false;  // SO_REUSEPORT.
+    // A limit in place of kMostConnections, with which no download that moves is ever cut off.
+    std::optional<std::size_t> audience;
   };
 
   // It may block. What it throws is answered as "unavailable".

@@ -73,7 +73,23 @@ class PacketDecoder::State {
     } else if (is_new && header.segment > newest_) {
       hold_ahead(header.segment);
     }
+    if (!announcement_.signs_each_packet) bound_memory();
     return layers;
+  }
+
+  // Anybody may have sent what no signature has vouched for yet.
+  void bound_memory() {
+    constexpr std::size_t kMostBytes = 256 << 20;
+    constexpr std::uint64_t kPacketsBetweenLooks = 64;
+    if (counts_.used % kPacketsBetweenLooks != 0) return;
+    const auto held = [](const auto& entry) { return entry.second.held_bytes(); };
+    std::size_t bytes = 0;
+    for (const auto& entry : segments_) bytes += held(entry);
+    while (bytes > kMostBytes) {
+      auto& largest = *std::ranges::max_element(segments_, {}, held);
+      bytes -= held(largest);
+      largest.second.forget_packets();
+    }
   }
 
   // Only a signature moves it, so no stray datagram can leave all true ones late.

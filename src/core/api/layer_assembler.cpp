@@ -19,6 +19,12 @@ bool LayerAssembler::has(const PacketHeader& header) const {
   return payloads_.contains(header.role);
 }
 
+std::size_t LayerAssembler::held_bytes() const {
+  constexpr std::size_t kBytesBeside = 2 * kCacheLine;  // Its node, and the allocator's own.
+  if (payloads_.empty()) return 0;
+  return payloads_.size() * (payloads_.begin()->second.size() + kBytesBeside);
+}
+
 std::optional<Bytes> LayerAssembler::add(const Announcement& announcement,
                                          const ParsedDatagram& packet, Decoder& decoder) {
   const std::size_t lines = lines_of(packet.coded.size());

@@ -19,6 +19,7 @@ class LayerAssembler {
 
   bool matches(const ParsedDatagram& packet) const;
   bool has(const PacketHeader& header) const;
+  std::size_t held_bytes() const;
 
   // The packet must match and be new. Gives the layer if it is now whole and has its checksum, and
   // its signature where layers have those.

@@ -33,6 +33,16 @@ bool SegmentAssembler::needs(const PacketHeader& header) const {
   return lacks(header.layer) && !(layer.packets && layer.packets->has(header));
 }
 
+std::size_t SegmentAssembler::held_bytes() const {
+  std::size_t bytes = 0;
+  for (const Layer& layer : layers_) bytes += layer.packets ? layer.packets->held_bytes() : 0;
+  return bytes;
+}
+
+void SegmentAssembler::forget_packets() {
+  for (Layer& layer : layers_) layer.packets.reset();
+}
+
 bool SegmentAssembler::lacks(std::uint32_t layer) const {
   return layer > next_ && layer <= ladder_.end && !layers_[layer - 1].bytes &&
          !layering_.is_empty(layer);

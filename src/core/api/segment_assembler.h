@@ -26,6 +26,10 @@ class SegmentAssembler {
   // The packet must match and be needed. If packets are signed, it must be.
   std::vector<DecodedLayer> add(const ParsedDatagram& packet, Decoder& decoder);
 
+  // Of the layers that are not yet whole.
+  std::size_t held_bytes() const;
+  void forget_packets();
+
   // Whether a signature covers the segment's number and shape.
   bool is_vouched_for() const { return is_vouched_for_; }
 

@@ -12,6 +12,7 @@
 #include <cstring>
 #include <memory>
 
+#include "core/scenario/wire.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline live {
@@ -151,6 +152,13 @@ UdpSender::UdpSender(const UdpUrl& url) {
   if (getsockopt(trial.get(), to.level(), to.is_ipv6() ? IPV6_MTU : IP_MTU, &mtu, &size) != 0)
     throw_errno("cannot learn the MTU for " + url.text());
   largest_datagram_ = mtu - (to.is_ipv6() ? 48 : 28);
+}
+
+// Each has a multiple of 8 bytes, and in IPv6 a header of 8 more.
+std::size_t UdpSender::fragments_of(std::size_t datagram) const {
+  if (datagram <= largest_datagram_) return 1;
+  const std::size_t room = largest_datagram_ + kUdpBytes - (to_.ss_family == AF_INET6 ? 8 : 0);
+  return divide_up(kUdpBytes + datagram, room / 8 * 8);
 }
 
 std::error_code UdpSender::send(ByteView datagram) const {

@@ -20,6 +20,8 @@ class UdpSender {
 
   // The most that a datagram can carry without being cut into fragments on the first link.
   std::size_t largest_datagram() const { return largest_datagram_; }
+  // Into how many that link cuts one of this size.
+  std::size_t fragments_of(std::size_t datagram) const;
   std::error_code send(ByteView datagram) const;
 
  private:

@@ -9,10 +9,16 @@ namespace layercast::inline live {
 
 using namespace std::chrono_literals;
 
+// An entry's length is rounded to the nearest second, and a segment may be a picture too long.
+HlsWindow::HlsWindow(MediaTime segment)
+    : target_(std::chrono::floor<std::chrono::seconds>(std::max(segment, kShortestEntry) + 600ms)) {
+}
+
 // Numbers must not skip. They begin at the segment's, so that they rise across a restart too.
 void HlsWindow::add(std::uint32_t segment, const Clip& clip) {
   const std::lock_guard lock(mutex_);
-  if (open_ && clip.tracks != tracks_) close_entry();
+  if (open_ && (clip.tracks != tracks_ || open_->length + clip.length >= target_ + 500ms))
+    close_entry();
   if (!open_) {
     open_ = Entry{.number = entries_.empty() ? segment : entries_.back().number + 1,
                   .changes = entries_.empty()
@@ -26,8 +32,7 @@ void HlsWindow::add(std::uint32_t segment, const Clip& clip) {
 }
 
 void HlsWindow::close_entry() {
-  const Entry& entry = entries_.emplace_back(std::exchange(open_, std::nullopt).value());
-  target_ = std::max(target_, std::chrono::floor<std::chrono::seconds>(entry.length + 500ms));
+  entries_.push_back(std::exchange(open_, std::nullopt).value());
   if (entries_.size() > 2 * kListed) entries_.pop_front();
 }
 
@@ -53,6 +58,11 @@ std::optional<std::string> HlsWindow::media(std::string_view name) const {
   const std::lock_guard lock(mutex_);
   const auto entry = std::ranges::find(entries_, name, &Entry::name);
   return entry == entries_.end() ? std::nullopt : std::optional(entry->bytes);
+}
+
+std::uint64_t HlsWindow::newest() const {
+  const std::lock_guard lock(mutex_);
+  return entries_.empty() ? 0 : entries_.back().number;
 }
 
 bool HlsWindow::has_enough_to_start() const {

@@ -20,6 +20,8 @@ class HlsWindow {
   static constexpr MediaTime kShortestEntry = std::chrono::milliseconds(900);
   static constexpr std::size_t kListed = 12;
 
+  explicit HlsWindow(MediaTime segment = std::chrono::seconds(1));
+
   // Segments must come in order.
   void add(std::uint32_t segment, const Clip& clip);
 
@@ -29,6 +31,8 @@ class HlsWindow {
   std::optional<std::string> media(std::string_view name) const;
   // It lists the three target durations by which a player keeps behind the end.
   bool has_enough_to_start() const;
+  // It changes with each new entry.
+  std::uint64_t newest() const;
 
  private:
   struct Entry {
@@ -48,7 +52,7 @@ class HlsWindow {
   std::vector<MediaTrack> tracks_;
   std::deque<Entry> entries_;
   std::optional<Entry> open_;
-  std::chrono::seconds target_{1};
+  const std::chrono::seconds target_;  // It must never change: RFC 8216, 6.2.1.
 };
 
 }  // namespace layercast::inline live

@@ -46,9 +46,9 @@ void LiveReceiver::read() {
     const std::optional<Datagram> datagram = port_.read_datagram();
     if (!datagram) break;
     heard_until = datagram->arrived;
-    const std::uint64_t trusted = playout_.trusted();
+    const std::uint64_t before = playout_.signs_of_life();
     playout_.hear(datagram->bytes, datagram->arrived, BootClock::now);
-    if (playout_.trusted() == trusted) continue;
+    if (playout_.signs_of_life() == before) continue;
     counts_at_last_used_ = playout_.counts();
     last_used_ = BootClock::now();
   }
@@ -67,7 +67,7 @@ void LiveReceiver::complain_of_silence() const {
   const char* cause =
       others(playout_.counts()) > others(counts_at_last_used_)
           ? "Other packets do, so the sender may have begun a new session: get its file again"
-      : playout_.trusted() > 0
+      : playout_.signs_of_life() > 0
           ? "The sender has ended, or the signal is lost. Only --timeout or Ctrl-C ends the wait"
           : "If the sender is on air, name the interface with --interface, and check its ttl. A "
             "network without multicast needs a unicast address in its --to";

@@ -25,7 +25,7 @@ class LiveReceiver {
   LiveReceiver(Loop& loop, const LiveSession& session, std::size_t stream, const Descriptor& socket,
                std::string url, Callbacks callbacks);
 
-  // Since the latest signed packet that was of use, or else since the start.
+  // Since the session's latest sign of life, or else since the start.
   Duration silence() const { return BootClock::now() - last_used_; }
   // Hands on all that it holds, and hears no more.
   void finish();

@@ -7,6 +7,8 @@
 
 #include <array>
 #include <cstdint>
+#include <set>
+#include <utility>
 
 #include "core/coding/header/packet_header.h"
 
@@ -14,6 +16,7 @@ namespace layercast::inline live {
 
 class PacketTally {
  public:
+  // A packet that the network repeats counts once.
   void add(const PacketHeader& header);
 
   std::uint32_t heard() const;
@@ -22,7 +25,7 @@ class PacketTally {
 
  private:
   struct Layer {
-    std::uint32_t heard = 0;
+    std::set<std::pair<PacketRole, std::uint32_t>> heard;  // With their phases.
     // One past the highest number. XOR rows have numbers of their own.
     std::uint32_t rows = 0;
     std::uint32_t xor_rows = 0;

@@ -5,23 +5,25 @@
 namespace layercast::inline live {
 
 PlayerOutput::PlayerOutput(Loop& loop, const Descriptor& descriptor, std::string name,
-                           Duration frame, Complain complain)
+                           Duration frame, Duration deadline, Complain complain)
     : loop_(loop),
       port_(loop, descriptor, std::move(name)),
       frame_(frame),
+      deadline_(deadline),
       complain_(std::move(complain)) {}
 
-void PlayerOutput::write(const Clip& clip, bool is_paced) {
+bool PlayerOutput::write(const Clip& clip, bool is_paced) {
   // A player that reads only as it plays is behind by the segments that came early.
   constexpr Duration kMostBehind = std::chrono::seconds(10);
-  if (has_lost_its_reader_) return;
-  if (std::cmp_greater(unwritten_.size(), kMostBehind / frame_ + 2)) {
+  if (has_lost_its_reader_) return false;
+  if (std::cmp_greater(unwritten_.size(), (kMostBehind + deadline_) / frame_ + 2)) {
     complain_({"player", "the player does not read, so segments are left out"});
-    return;
+    return false;
   }
   unwritten_.push_back(
       {muxer_.write(clip), is_paced ? std::optional(BootClock::now()) : std::nullopt});
   if (unwritten_.size() == 1) write_on();
+  return !has_lost_its_reader_;
 }
 
 void PlayerOutput::hurry() {

@@ -13,11 +13,13 @@ namespace layercast::inline live {
 // A player that stops reading loses whole segments, and holds nothing else up.
 class PlayerOutput {
  public:
+  // Segments come at most a `deadline` before their time.
   PlayerOutput(Loop& loop, const Descriptor& descriptor, std::string name, Duration frame,
-               Complain complain);
+               Duration deadline, Complain complain);
 
-  // A clip that `is_paced` goes no sooner than a live encoder would write it, from now on.
-  void write(const Clip& clip, bool is_paced);
+  // A clip that `is_paced` goes no sooner than a live encoder would write it, from now on. Returns
+  // false if it is left out.
+  bool write(const Clip& clip, bool is_paced);
   // Paces none of what it holds any more.
   void hurry();
 
@@ -36,6 +38,7 @@ class PlayerOutput {
   Loop& loop_;
   BytePort port_;
   Duration frame_;
+  Duration deadline_;
   Complain complain_;
   Muxer muxer_;
   std::deque<Unwritten> unwritten_;

@@ -21,13 +21,17 @@ void Playout::hear(ByteView datagram, Instant arrived, const std::function<Insta
   if (!packet) return;
   if (packet->is_verified)
     newest_verified_ = std::max(newest_verified_, std::optional(packet->segment));
-  if (is_trusted(*packet)) ++trusted_;
+  if (packet->is_verified || !signs_each_packet_) ++signs_of_life_;
   const std::uint32_t slot = first_slot_in(packet->phase, timeline_.slots());
   if (slot >= timeline_.slots() || packet->segment <= last_closed_) return;
   const PacketHeader header = parse_header(datagram).value();
   if (!is_trusted(*packet) && !held_.contains(packet->segment)) {
     if (unvouched_.size() > window_) unvouched_.erase(unvouched_.begin());
-    unvouched_[packet->segment].add(header);
+    constexpr std::size_t kMostMissed = 10'000;
+    if (missed_.size() > kMostMissed) missed_.erase(missed_.begin());
+    PacketTally& tally = unvouched_[packet->segment];
+    tally.add(header);
+    missed_[packet->segment] = with_counts({.segment = packet->segment}, tally);
     return;
   }
 
@@ -88,14 +92,30 @@ void Playout::play(Held& held, Instant now, PlayoutNews& news) {
   last_played_ = segment;
 }
 
+ReceiveReport Playout::with_counts(ReceiveReport report, const PacketTally& tally) const {
+  report.packets = std::min(tally.heard(), timeline_.slots());
+  report.packets_lost = tally.lost(timeline_.slots());
+  return report;
+}
+
+void Playout::close(ReceiveReport& report) {
+  if (last_closed_) report.unheard_before = report.segment - *last_closed_ - 1;
+  last_closed_ = report.segment;
+}
+
 void Playout::close_first(Instant now, PlayoutNews& news) {
   auto first = held_.extract(held_.begin());
   Held& held = first.mapped();
   if (held.report.rendition > 0 && !held.is_played) play(held, now, news);
-  held.report.packets = std::min(held.tally.heard(), timeline_.slots());
-  held.report.packets_lost = held.tally.lost(timeline_.slots());
-  if (last_closed_) held.report.unheard_before = first.key() - *last_closed_ - 1;
-  last_closed_ = first.key();
+  held.report = with_counts(held.report, held.tally);
+  for (; !missed_.empty() && missed_.begin()->first <= first.key();
+       missed_.erase(missed_.begin())) {
+    ReceiveReport& missed = missed_.begin()->second;
+    if (!last_closed_ || missed.segment == first.key()) continue;
+    close(missed);
+    news.reports.push_back(missed);
+  }
+  close(held.report);
   // It is no loss to miss what was on air before one listened.
   if (held.is_played || held.start >= listening_since_) news.reports.push_back(held.report);
 }

@@ -67,8 +67,9 @@ class Playout {
   PlayoutNews advance(Instant now, Instant heard_until);
 
   const PacketCounts& counts() const { return decoder_.counts(); }
-  // The packets that a signature vouched for, or that go on from a layer for which one did.
-  std::uint64_t trusted() const { return trusted_; }
+  // The packets that a signature vouched for. Where only layers are signed, those that may be of
+  // one.
+  std::uint64_t signs_of_life() const { return signs_of_life_; }
 
  private:
   struct Held {
@@ -89,6 +90,8 @@ class Playout {
   }
   bool is_over(std::uint32_t segment, const Held& held, Instant now) const;
   void play(Held& held, Instant now, PlayoutNews& news);
+  ReceiveReport with_counts(ReceiveReport report, const PacketTally& tally) const;
+  void close(ReceiveReport& report);
   void close_first(Instant now, PlayoutNews& news);
 
   PacketDecoder decoder_;
@@ -100,7 +103,9 @@ class Playout {
   std::map<std::uint32_t, Held> held_;
   // What came for segments that nothing has vouched for yet.
   std::map<std::uint32_t, PacketTally> unvouched_;
-  std::uint64_t trusted_ = 0;
+  // The same, as counts. They are reported once a later segment shows that they were on air.
+  std::map<std::uint32_t, ReceiveReport> missed_;
+  std::uint64_t signs_of_life_ = 0;
   std::optional<std::uint32_t> newest_verified_;
   std::optional<std::uint32_t> last_closed_;
   std::optional<std::uint32_t> last_played_;

@@ -29,7 +29,7 @@ Clip clip_in(ByteView transport_stream, Duration frame) {
   std::ranges::move(cutter.finish(), std::back_inserter(gops));
   if (gops.empty()) throw BadInput("it has no key frame");
   for (std::size_t next = 1; next < gops.size(); ++next) gops.front().append(std::move(gops[next]));
-  if (gops.front().units.size() == 1) gops.front().length = std::chrono::round<MediaTime>(frame);
+  if (gops.front().units.size() == 1) gops.front().length = MediaTime(1);
   return std::move(gops.front());
 }
 
@@ -54,7 +54,7 @@ void Unpacker::add(PlayedSegment played) {
 
 void Unpacker::convert_later(PlayedSegment played) {
   constexpr Duration kMostBehind = 5s;
-  if (in_hand_ > kMostBehind / frame_ + 2)
+  if (std::ssize(in_hand_) > kMostBehind / frame_ + 2)
     return complain_({"slow", "FFmpeg is too slow for this video, so segments are left out"});
   struct Job {
     PlayedSegment played;
@@ -62,7 +62,7 @@ void Unpacker::convert_later(PlayedSegment played) {
     std::string trouble;
   };
   const auto job = std::make_shared<Job>(Job{std::move(played)});
-  ++in_hand_;
+  in_hand_.insert(job->played.segment);
   worker_.submit(
       [this, job] {
         try {
@@ -72,8 +72,8 @@ void Unpacker::convert_later(PlayedSegment played) {
         }
       },
       [this, job] {
-        --in_hand_;
         const std::uint32_t segment = job->played.segment;
+        in_hand_.erase(in_hand_.find(segment));
         if (job->clip) return play_(segment, *job->clip, job->played.leads_in);
         complain_(
             {"content", fmt::format("segment {} cannot be played: {}", segment, job->trouble)});
@@ -106,7 +106,12 @@ Clip Unpacker::converted(const PlayedSegment& played) {
   }
   words.insert(words.end(), {"-f", "mpegts", ffmpeg_url(path_of(output))});
   run_ffmpeg(path_of(input), std::move(words));
-  return clip_in(as_bytes(read_file(output.path())), frame_);
+  Clip clip = clip_in(as_bytes(read_file(output.path())), frame_);
+  // No cut comes before its frame ends, so the last picture stands until then.
+  const auto frame = std::chrono::round<MediaTime>(frame_);
+  clip.length = std::max(clip.length, frame - overrun_);
+  overrun_ = std::min(overrun_ + clip.length - frame, frame);
+  return clip;
 }
 
 }  // namespace layercast::inline live

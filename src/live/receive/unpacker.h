@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "cluster/net/worker.h"
 #include "live/complaint.h"
@@ -21,7 +22,9 @@ class Unpacker {
 
   // Clips come in the same order. The loop throws MachineFailure if FFmpeg cannot be run.
   void add(PlayedSegment played);
-  bool is_idle() const { return in_hand_ == 0; }
+  bool is_idle() const { return in_hand_.empty(); }
+  // Whether it may yet give that segment's clip.
+  bool holds(std::uint32_t segment) const { return in_hand_.contains(segment); }
 
  private:
   void convert_later(PlayedSegment played);
@@ -32,10 +35,11 @@ class Unpacker {
   Duration frame_;
   Play play_;
   Complain complain_;
-  std::int64_t in_hand_ = 0;
-  // These two are the worker's.
+  std::multiset<std::uint32_t> in_hand_;
+  // These three are the worker's.
   std::map<std::uint32_t, bool> is_kept_as_it_is_;  // By rendition.
   std::size_t av1_frames_ = 0;                      // In a whole segment.
+  MediaTime overrun_{};  // By how much the latest clip ended after its frame.
   Worker worker_;
 };
 

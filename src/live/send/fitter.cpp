@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "core/api/plan_state.h"
+#include "core/planner/report/peaks.h"
 #include "core/planner/run/planner_memory.h"
 
 namespace layercast::inline live {
@@ -70,12 +71,37 @@ FittedSegment Fitter::fit(std::uint32_t segment, std::vector<Bytes> renditions) 
   for (std::size_t kept = renditions.size(); kept > lowest; --kept) {
     if (std::optional<SentSegment> sent = within_promises(segment, renditions))
       return {*std::move(sent), plan_->assessment.feasible};
+    if (std::optional<SentSegment> sent = within_headroom(segment, renditions))
+      return {*std::move(sent), false};
     if (kept > lowest + 1) renditions[kept - 1].clear();
   }
   SentSegment sent =
       lenient_.encode_unsigned(segment, padded(renditions, rounded(sizes_of(renditions))));
   if (sent.packets.empty()) sent = lenient_.encode_unsigned(segment, renditions);
   return {std::move(sent), false};
+}
+
+// As `plan` prints it: each group still has its promise on average, with no certificate.
+std::optional<SentSegment> Fitter::within_headroom(std::uint32_t segment,
+                                                   const std::vector<Bytes>& renditions) {
+  if (!headroom_) headroom_ = video_headroom(plan_->planner).value_or(0);
+  const RenditionSizes sizes = sizes_of(renditions);
+  for (const RenditionSizes& foreseen : foreseen_) {
+    RenditionSizes cover = rounded(sizes);
+    for (std::size_t index = 0; index < cover.size(); ++index)
+      cover[index] =
+          std::min(cover[index], static_cast<std::uint32_t>(foreseen[index] * *headroom_));
+    if (!is_within(sizes, cover)) continue;
+    if (!keeps_promises_in(foreseen)) break;
+    SentSegment sent = lenient_.encode_unsigned(segment, padded(renditions, cover));
+    const auto is_served = [&](const Group& group) {
+      return sizes[group.target_layer - 1] == 0 || sent.is_sent[group.target_layer - 1];
+    };
+    if (!sent.packets.empty() && std::ranges::all_of(plan_->planner.scenario().groups, is_served))
+      return sent;
+    break;
+  }
+  return std::nullopt;
 }
 
 // The encoder also takes a foreseen peak that the run sheds, and with the best effort any size.

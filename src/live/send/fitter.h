@@ -32,11 +32,14 @@ class Fitter {
   const RenditionSizes& planned_sizes() const { return foreseen_.back(); }
 
   // A rendition may be empty, but not all. Receivers get each with zeros after it. Renditions
-  // go from the top until the rest keep their promises, and the lowest alone gets all the slots.
+  // go from the top until the rest keep their promises or are within the video's headroom, and the
+  // lowest alone gets all the slots.
   FittedSegment fit(std::uint32_t segment, std::vector<Bytes> renditions);
 
  private:
   std::optional<SentSegment> within_promises(std::uint32_t segment,
+                                             const std::vector<Bytes>& renditions);
+  std::optional<SentSegment> within_headroom(std::uint32_t segment,
                                              const std::vector<Bytes>& renditions);
   bool keeps_promises_in(const RenditionSizes& cover);
   // The sizes to pad to, the most promising first.
@@ -47,6 +50,7 @@ class Fitter {
   PacketEncoder lenient_;
   std::vector<RenditionSizes> foreseen_;  // By rising sum.
   std::map<RenditionSizes, bool> is_foreseen_certified_;
+  std::optional<double> headroom_;  // Once it was needed.
   // The latest of the other sizes that were tried.
   std::vector<RenditionSizes> certified_;
   std::vector<RenditionSizes> refused_;

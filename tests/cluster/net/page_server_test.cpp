@@ -92,6 +92,16 @@ TEST_F(Pages, ManyCallersOfOneAddressPushOutNoneOfAnother) {
   EXPECT_THAT(heard(std::move(slow)), StartsWith("HTTP/1.1 200 "));
 }
 
+TEST_F(Pages, NoNewcomerCutsOffTheDownloadOfAnAudience) {
+  constexpr std::size_t kBytes = 32 << 20;  // More than the sockets hold.
+  server.emplace(PageServer::Place{.address = "127.0.0.1", .audience = 1}, 1,
+                 [](const PageRequest&) { return PageAnswer{.body = std::string(kBytes, 'x')}; });
+  tcp::socket viewer = call(kGet);
+  viewer.wait(tcp::socket::wait_read);
+  EXPECT_EQ(heard(call()), "");
+  EXPECT_GT(heard(std::move(viewer)).size(), kBytes);
+}
+
 TEST_F(Pages, SaysThatItsPortIsTaken) {
   EXPECT_THROW(PageServer({"127.0.0.1", server->port()}, 1, echo), MachineFailure);
 }

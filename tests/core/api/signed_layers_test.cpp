@@ -37,6 +37,23 @@ TEST(SignedLayers, HaveTheSamePacketsWithAShareInPlaceOfEachSignature) {
   }
 }
 
+TEST(SignedLayers, AFloodIsForgottenBeforeItFillsTheMemory) {
+  const SignedSegment lean(MadeUpSegment({{1, 4}}, 60), Signing::kLayer);
+  PacketDecoder decoder(lean.announcement());
+  Bytes datagram = lean.datagrams.front();
+  datagram.resize(60'000);
+  PacketHeader header = parse_header(datagram).value();
+  header.source_packets = 10'000;
+  for (const std::uint32_t packets : {5000, 1}) {
+    for (std::uint32_t index = 0; index < packets; ++index) {
+      header.role = {PacketKind::kSource, index};
+      write_header(header, datagram);
+      decoder.receive(datagram);
+    }
+  }
+  EXPECT_EQ(decoder.counts().used, 5001);  // The first was new again.
+}
+
 TEST(SignedLayers, ComeWithTheSamePacketAsIfEachWereSigned) {
   for (const LayerCode& code : kEveryKindOfCode) {
     const MadeUpSegment segment({{1, 4}, {}, {2400, 96, code}}, 60);

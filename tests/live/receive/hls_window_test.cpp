@@ -37,6 +37,14 @@ TEST(HlsPlaylist, JoinsShortClipsAndRunsOnThroughGapsAndOtherTracks) {
               testing::ElementsAre(KeyFrameStart{{3s, 3s}}));
 }
 
+TEST(HlsPlaylist, KeepsItsTargetDuration) {
+  HlsWindow window(1500ms);
+  for (const int pictures : {37, 38, 20, 37}) {
+    window.add(0, made_up_clip({.pictures = pictures}));
+    EXPECT_THAT(window.playlist().value_or(""), HasSubstr("TARGETDURATION:2\n"));
+  }
+}
+
 TEST(HlsPlaylist, HoldsTwiceWhatItListsAndNoMore) {
   HlsWindow window;
   for (std::uint32_t segment = 0; segment < 100; ++segment)

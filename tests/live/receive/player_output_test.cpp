@@ -20,9 +20,10 @@ TEST(PlayersOutput, APlayerThatPausesLosesWholeSegmentsAndPlaysOn) {
   const Descriptor writing(ends[1]);
   Loop loop;
   Complaints complaints;
-  PlayerOutput output(loop, writing, "the pipe", 1s, complaints.complainer());
+  PlayerOutput output(loop, writing, "the pipe", 1s, 1s, complaints.complainer());
+  std::size_t taken = 0;
   const auto write = [&](std::uint32_t segment) {
-    output.write(made_up_clip({.start = 2s + 1s * segment, .most_bytes = 20'000}), false);
+    taken += output.write(made_up_clip({.start = 2s + 1s * segment, .most_bytes = 20'000}), false);
   };
   for (std::uint32_t segment = 0; segment < 40; ++segment) write(segment);
   EXPECT_THAT(complaints.text, testing::HasSubstr("does not read"));
@@ -38,9 +39,20 @@ TEST(PlayersOutput, APlayerThatPausesLosesWholeSegmentsAndPlaysOn) {
   ASSERT_TRUE(loop.run_until(has_read_all, 1min));
   write(40);
   ASSERT_TRUE(loop.run_until(has_read_all, 1min));
-  EXPECT_EQ(units % 30, 0);
+  EXPECT_EQ(units, 30 * taken);
   EXPECT_THAT(units / 30, testing::AllOf(testing::Ge(14), testing::Lt(20)));
   EXPECT_EQ(demuxer.holes() + demuxer.stray_bytes(), 0);
+}
+
+TEST(PlayersOutput, TakesAllThatCameBeforeALongDeadline) {
+  const MemoryFile file;
+  const Descriptor writing(open(file.path().c_str(), O_WRONLY | O_CLOEXEC));
+  Loop loop;
+  Complaints complaints;
+  PlayerOutput output(loop, writing, "the file", 1min, 20min, complaints.complainer());
+  Clip paced = made_up_clip({});
+  paced.units.back().pts = paced.units.back().dts = 59s;
+  for (int segment = 0; segment <= 20; ++segment) EXPECT_TRUE(output.write(paced, segment == 0));
 }
 
 TEST(PlayersOutput, LeadsAPlayerInAtThePaceOfThePictures) {
@@ -48,7 +60,7 @@ TEST(PlayersOutput, LeadsAPlayerInAtThePaceOfThePictures) {
   const Descriptor writing(open(file.path().c_str(), O_WRONLY | O_CLOEXEC));
   Loop loop;
   Complaints complaints;
-  PlayerOutput output(loop, writing, "the file", 1h, complaints.complainer());
+  PlayerOutput output(loop, writing, "the file", 1h, 1h, complaints.complainer());
   Clip clip = made_up_clip({.pictures = 3, .has_sound = false});
   clip.units.back().pts = clip.units.back().dts = 30min;
   const auto pictures = [&] {

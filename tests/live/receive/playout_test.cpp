@@ -100,6 +100,14 @@ TEST_F(Playing, WhatWasDecodedAfterItsDeadlineIsMissedThoughItsPacketsCameInTime
   EXPECT_EQ(reports.at(3).decoded, 1500ms);
 }
 
+TEST_F(Playing, RepeatsHideNoLoss) {
+  for (int copy = 0; copy < 2; ++copy)
+    send(0, 0s, [count = 0](const TimedPacket&) mutable { return ++count % 3 > 0; });
+  listen();
+  EXPECT_EQ(reports.at(0).packets, 87);
+  EXPECT_NEAR(reports.at(0).packets_lost, 43, 4);
+}
+
 TEST_F(Playing, CountsAsLostOnlyWhatWasSent) {
   const std::vector<std::vector<std::string>> plans{
       {"budget=5000"},
@@ -180,6 +188,25 @@ TEST_F(Playing, WithSignedLayersKeepsTheSameTimesAndOutlivesAStrayDatagram) {
   EXPECT_EQ(times[0], kLeadingIn);
   EXPECT_EQ(reports.at(0).packets, 130);
   EXPECT_EQ(reports.at(2).rendition, 0);
+}
+
+TEST_F(Playing, WithSignedLayersAPacketShowsLifeThoughNoLayerIsWhole) {
+  state = std::make_shared<BroadcastPlan::State>(three_renditions({"coding.sign=layer"}));
+  encoder = PacketEncoder(BroadcastPlan(state), {1});
+  Playout playout(session_for(state->planner.scenario(), "", encoder.announcement()), 0, {});
+  playout.hear(encoder.encode(50, renditions_of(0)).front().bytes, {}, [] { return Instant(); });
+  EXPECT_EQ(playout.signs_of_life(), 1);
+}
+
+TEST_F(Playing, WithSignedLayersCountsThePacketsOfALongFade) {
+  state = std::make_shared<BroadcastPlan::State>(three_renditions({"coding.sign=layer"}));
+  encoder = PacketEncoder(BroadcastPlan(state), {1});
+  for (const std::uint32_t segment : {0, 20}) send(segment, segment * 1s);
+  for (std::uint32_t segment = 1; segment < 20; ++segment)
+    send(segment, segment * 1s, [count = 0](const TimedPacket&) mutable { return ++count <= 5; });
+  listen();
+  for (std::uint32_t segment = 1; segment < 20; ++segment)
+    EXPECT_EQ(reports.at(segment).packets, 5);
 }
 
 TEST_F(Playing, AStalePacketHoldsNothingUp) {

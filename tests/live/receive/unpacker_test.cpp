@@ -29,11 +29,12 @@ class Unpacking : public testing::Test {
   }
 
   // A second of video. Nothing if there is no FFmpeg.
-  static std::optional<Bytes> encoded(const std::string& codec, const char* name) {
+  static std::optional<Bytes> encoded(const std::string& codec, const char* name,
+                                      const std::string& seconds = "1") {
     const TemporaryDirectory directory;
     try {
-      run_ffmpeg(name, {"-f", "lavfi", "-i", "testsrc2=64x64:rate=5:duration=1", "-c:v", codec,
-                        "-g", "3", ffmpeg_url(directory / name)});
+      run_ffmpeg(name, {"-f", "lavfi", "-i", "testsrc2=64x64:rate=5:duration=" + seconds, "-c:v",
+                        codec, "-g", "3", ffmpeg_url(directory / name)});
     } catch (const MachineFailure&) {
       return std::nullopt;
     }
@@ -68,6 +69,16 @@ TEST_F(Unpacking, MakesH264OfAnyImportedVideoAndGoesOnPastABadPiece) {
     EXPECT_EQ(clips[0].units.size(), 5) << codec;
     EXPECT_EQ(clips[0].length, 1s) << codec;
   }
+}
+
+TEST_F(Unpacking, TheLastPictureOfAnImportedSegmentStandsUntilItsEnd) {
+  const std::optional<Bytes> still = encoded("libx264", "piece.mkv", "0.4");
+  if (!still) GTEST_SKIP() << "needs the package ffmpeg";
+  const Bytes late = encoded("libx264", "piece.mkv", "1.6").value();
+  std::vector<MediaTime> lengths;
+  for (const Clip& clip : clips_of(StreamContent::kFiles, {*still, late, *still, *still}))
+    lengths.push_back(clip.length);
+  EXPECT_THAT(lengths, testing::ElementsAre(1s, 1600ms, 400ms, 1s));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "core/planner/report/peaks.h"
 #include "layercast/decoder.h"
 #include "live/three_renditions.h"
 #include "support/made_up_segment.h"
@@ -70,6 +71,19 @@ TEST_F(Fitting, SaysWhenTheLowestAloneBreaksItsPromise) {
   const FittedSegment hopeless = fit({20000, 2000, 4000});
   EXPECT_TRUE(hopeless.sent.packets.empty());
   EXPECT_FALSE(hopeless.keeps_promises);
+}
+
+TEST_F(Fitting, SendsAllThatIsWithinThePrintedHeadroom) {
+  const auto state =
+      std::make_shared<BroadcastPlan::State>(three_renditions({"group.near.loss=[0.01, 0.1]"}));
+  ASSERT_TRUE(state->assessment.feasible);
+  fitter = Fitter(state, {1});
+  const double headroom = video_headroom(state->planner).value();
+  RenditionSizes sizes{1000, 2000, 4000};
+  for (std::uint32_t& size : sizes) size = static_cast<std::uint32_t>(size * headroom);
+  const FittedSegment fitted = fit(sizes);
+  EXPECT_THAT(fitted.sent.is_sent, ElementsAre(true, true, true));
+  EXPECT_FALSE(fitted.keeps_promises);
 }
 
 TEST_F(Fitting, SendsALowestThatFillsEverySlot) {
