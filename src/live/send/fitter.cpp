@@ -95,7 +95,8 @@ std::optional<SentSegment> Fitter::within_headroom(std::uint32_t segment,
     if (!keeps_promises_in(foreseen)) break;
     SentSegment sent = lenient_.encode_unsigned(segment, padded(renditions, cover));
     const auto is_served = [&](const Group& group) {
-      return sizes[group.target_layer - 1] == 0 || sent.is_sent[group.target_layer - 1];
+      const std::uint32_t target = group.target_layer;
+      return target == 0 || sizes[target - 1] == 0 || sent.is_sent[target - 1];
     };
     if (!sent.packets.empty() && std::ranges::all_of(plan_->planner.scenario().groups, is_served))
       return sent;
