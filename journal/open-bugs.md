@@ -28,6 +28,7 @@ each first. Where a fix left something over, the end of its file says what.
 - [V355](bugs/V355-host-begins-in-the-past.md),
   [V414](bugs/V414-kill-before-the-correction.md),
   [V268](bugs/V268-even-fades-slow-a-refusal.md)
+- N203: A host that wakes after `stop` adds `paused` rows for the few segments that the towers had sent ahead.
 - V131: The towers correct the operator only together, so by reading its slip still goes unseen while one tower is dead.
 - T503: The 20 to 50 ms that the program takes to load are not counted. With segments of 100 ms, a host can sit out three and count two.
 

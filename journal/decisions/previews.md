@@ -28,7 +28,7 @@ A preview holds real outcomes, and never an absence. [`previews.h`](../../src/re
 - It leaves only if the block was whole and the radio alone decided every outcome, its guests' too. A partial one would count the hits and let a kill excuse the late ones.
 - A reading of the clock from after the last decode must show it on time for both towers. If a leap shows that those stood still too, a mark withdraws the preview, as it would a batch.
 - The rules of evidence never see it. It joins the batches after they are weighed, and then competes by [the precedence](precedence.md) like any.
-- It gives way to its own process's batch or draft, whatever that says. So a host that reports is judged as before, whether or not a collector took it for silent.
+- It first gave way to its own process's batch or draft, whatever that said. That was [wrong](../bugs/N101-a-hosts-return-takes-back-its-preview.md), and so was [sending it to one collector](../bugs/N103-a-preview-on-one-collector.md).
 - No decider sees it, so no loss steers a move.
 
 A host that is killed, and returns with its disk, gains too: its last segments are outcomes, and no longer `down`.

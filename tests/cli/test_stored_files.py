@@ -45,6 +45,19 @@ def test_edited_settings_are_refused(
         assert "run.json" in layercast(command, run, status=2).stderr
 
 
+def test_a_flipped_bit_in_a_tables_definition_is_told_as_damage(
+    layercast: Program, run: Path
+) -> None:
+    """N206."""
+    store = run / "outcomes.db"
+    sound = store.read_bytes()
+    store.write_bytes(
+        sound.replace(b"runs (number INTEGER PRIMARY", b"runs (number INTEGER PRIMAQY")
+    )
+    assert store.read_bytes() != sound
+    assert "list of tables is damaged" in layercast("export", run, status=2).stderr
+
+
 def test_an_edited_write_off_is_refused(layercast: Program, run: Path) -> None:
     layercast("report", run, "--write-off", "host-1", status=1)
     edit(run / "written-off.json", r"\[\s*0", "[1")

@@ -241,17 +241,11 @@ class RunDirectory:
         return [Batch.unseal(*report) for report in self._reports(segment)]
 
     def previews(self, segment: int) -> list[Batch]:
-        """Those that were not withdrawn, and have neither a batch nor a draft.
-
-        A draft's key has the complement of the incarnation.
-        """
-        sealed = {(host, incarnation) for host, incarnation, _ in self._reports(segment)}
+        """Those that were not withdrawn. Each is a report of its own, under its writer's id."""
         return [
-            Batch.of(host, mark.of, mark.preview)
+            Batch.of(host, writer, mark.preview)
             for host, writer, mark in self._marks(segment, segment)
-            if mark.HasField("preview")
-            and (host, writer, segment) not in self._taken_back
-            and sealed.isdisjoint({(host, mark.of), (host, _unsigned(~mark.of))})
+            if mark.HasField("preview") and (host, writer, segment) not in self._taken_back
         ]
 
     @functools.cached_property

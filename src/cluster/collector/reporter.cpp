@@ -300,12 +300,15 @@ void Reporter::save_draft(Batch draft) {
 
 void Reporter::send_preview(Batch preview) {
   fill_in(preview);
-  for (std::size_t i = 0; i < collectors_.size(); ++i) {
+  const std::string sealed = seal_preview(preview).bytes;
+  // What one collector alone had stored, the operator could fetch and the cluster then lose.
+  std::size_t copies = 0;
+  for (std::size_t i = 0; i < collectors_.size() && copies < kCopiesToAcknowledge; ++i) {
     Giver& collector = *collectors_[(writer_ + preview.segment + i) % collectors_.size()];
     if (!collector.is_open()) continue;
-    const std::string sealed = seal_preview(preview).bytes;
-    return collector.send_stand_in(
+    collector.send_stand_in(
         BatchPreview{run_, incarnation_, preview.segment, {sealed.begin(), sealed.end()}});
+    ++copies;
   }
 }
 

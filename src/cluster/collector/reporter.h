@@ -117,7 +117,7 @@ class Reporter {
   void report(Batch batch);
   // Fills in the same, and keeps it on disk until its batch is: see drafts.h.
   void save_draft(Batch draft);
-  // Fills in the same, and sends it to one collector within reach: see previews.h.
+  // Fills in the same, and sends it to two collectors within reach: see previews.h.
   void send_preview(Batch preview);
   void withdraw_previews(Range segments);
   // As report(), for a tower.

@@ -1,6 +1,5 @@
 #include "results/evidence/previews.h"
 
-#include <set>
 #include <utility>
 
 #include "results/outcomes/merge.h"
@@ -47,7 +46,7 @@ Previews::Previews(const RunSettings& settings, std::span<const Incarnation> rec
     const Incarnation::Mark::Preview& preview = *record.mark->preview;
     Batch batch{.run = record.run,
                 .host = record.host,
-                .incarnation = record.mark->of,
+                .incarnation = record.id,
                 .segment = preview.segment,
                 .outcomes = preview.outcomes,
                 .plans_heard = preview.plans_heard,
@@ -60,13 +59,7 @@ Previews::Previews(const RunSettings& settings, std::span<const Incarnation> rec
 
 void Previews::add_to(std::vector<Batch>& batches, std::uint32_t segment) const {
   const auto [first, last] = by_segment_.equal_range(segment);
-  if (first == last) return;
-  std::set<Process> reported;
-  for (const Batch& batch : batches) reported.emplace(batch.host, batch.incarnation);
-  for (auto entry = first; entry != last; ++entry) {
-    const Batch& preview = entry->second;
-    if (!reported.contains({preview.host, preview.incarnation})) batches.push_back(preview);
-  }
+  for (auto entry = first; entry != last; ++entry) batches.push_back(entry->second);
 }
 
 }  // namespace layercast::inline results

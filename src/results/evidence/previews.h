@@ -1,6 +1,6 @@
 // A host's phones are done up to two seconds before it seals their batch, and a machine that is
 // lost meanwhile takes their outcomes with it. So in a run with stand-ins it sends a *preview* of
-// the batch to one collector, which stores that only if the host falls silent.
+// the batch to two collectors, which store that only if the host falls silent.
 //
 // A preview excuses nothing. It is made only if every phone was done on the whole block, and other
 // nodes have confirmed the host's clock since. It is a mark and no batch, so that it proves nothing
@@ -29,7 +29,8 @@ class Previews {
   // It passes over those that do not fit the run.
   Previews(const RunSettings& settings, std::span<const Incarnation> records);
 
-  // Adds those of the segment whose process has neither a batch nor a draft among these.
+  // Adds those of the segment. Each is a report of its own, which competes with its process's
+  // batch or draft by precedence.h, so nothing that the host says later takes back a decode.
   void add_to(std::vector<Batch>& batches, std::uint32_t segment) const;
 
  private:

@@ -57,6 +57,7 @@ class Rulings {
   // That of the release whose hosts played the run.
   int format() const { return formats_.empty() ? kReportFormat : *formats_.begin(); }
   const SupervisorsWord& supervisors() const { return supervisors_; }
+  const Previews& previews() const { return previews_; }
   // See unwitnessed_gaps(). Runs up to kFormatOfFirstStandIns were judged without that.
   const std::map<std::uint32_t, RangeSet>& unwitnessed() const { return unwitnessed_; }
 

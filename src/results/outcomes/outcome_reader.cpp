@@ -99,7 +99,7 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
 
   SegmentOutcomes outcomes = rulings_->on(segment, std::move(contents.claims), consult);
   std::vector<bool> evident;
-  if (lacks_evidence) evident = self_evident(batches_of(segment), settings_);
+  if (lacks_evidence) evident = self_evident(sealed_batches_of(segment), settings_);
   for (std::uint32_t index = 0; index < settings_.hosts; ++index) {
     HostOutcomes& host = outcomes.hosts[index];
     const bool is_given_up = host.doubt != Doubt::kNone && written_off_.contains(index);
@@ -116,6 +116,13 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
 }
 
 std::vector<Batch> OutcomeReader::batches_of(std::uint32_t segment) {
+  if (end_->never_aired(segment)) return {};
+  std::vector<Batch> batches = sealed_batches_of(segment);
+  rulings_->previews().add_to(batches, segment);
+  return batches;
+}
+
+std::vector<Batch> OutcomeReader::sealed_batches_of(std::uint32_t segment) {
   std::vector<Batch> batches = peek(segment).claims.batches;
   std::erase_if(batches, [&](const Batch& batch) { return !fits(batch, settings_); });
   return batches;

@@ -36,7 +36,7 @@ class OutcomeReader {
   explicit OutcomeReader(const RunDirectory& run);
 
   SegmentOutcomes read(std::uint32_t segment);
-  // The sound ones, as their hosts wrote them, whether or not they count.
+  // The sound ones and the previews, as their hosts wrote them, whether or not they count.
   std::vector<Batch> batches_of(std::uint32_t segment);
 
   // One past the last segment that had a batch when the reader was made.
@@ -59,6 +59,7 @@ class OutcomeReader {
 
   Contents contents_of(std::uint32_t segment);
   Contents peek(std::uint32_t segment);
+  std::vector<Batch> sealed_batches_of(std::uint32_t segment);
   void refuse(const std::string& why);
 
   const RunSettings& settings_;

@@ -166,11 +166,11 @@ void Database::open(const Schema& schema, Access access) {
     throw damaged(file_, "its format number is damaged");
   }
   refuse_newer_format(file_.string(), format, schema.format);
-  if (!writable) return;
-
   if (!definitions_in(*connection_).empty() && !has_tables(*connection_, schema.tables)) {
     throw damaged(file_, "its list of tables is damaged");
   }
+  if (!writable) return;
+
   if (sqlite3_db_readonly(connection_->getHandle(), "main") == 1 &&
       ::access(file_.c_str(), W_OK) == 0) {
     throw damaged(file_, "its header forbids writing");

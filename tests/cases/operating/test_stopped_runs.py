@@ -1,10 +1,11 @@
 """What becomes of a run that is stopped."""
 
 import re
+import shutil
 import signal
 import time
 
-from cases.harness.case import CONTROL, conclude, need, need_within, wait_for
+from cases.harness.case import CONTROL, TMP, conclude, need, need_within, wait_for
 from cases.harness.cluster import FORTY_PHONES, FOUR_PHONES, STORES, TOWERS, small_cluster
 from cases.harness.commands import as_json, call, faults, rows, run_id, summary
 from cases.harness.shim import shim
@@ -152,3 +153,25 @@ def test_hosts_that_the_next_run_wakes_account_for_their_whole_gap():
     segments = {row.segment for row in rows(run.out) if row.phone == 0}
     holes = sorted(set(range(max(segments, default=0))) - segments)
     conclude(not holes, f"host-1 has rows for {sorted(segments)}, and none for {holes}")
+
+
+@fault_case("N202")
+def test_stop_lifts_the_fault_of_a_host_that_its_layout_lacks():
+    """A colleague's copy of the cluster's directory is from before `add-hosts`.
+
+    With --control, `stop` is given the new one.
+    """
+    cluster = small_cluster(1, FORTY_PHONES, pool=True).start().serving()
+    older = shutil.copytree(cluster.path, TMP / "colleague")
+    call("add-hosts", cluster.path, "--count=1", check=True)
+    cluster.start("host-2")
+
+    def are_ready():
+        return all(node["ready"] for node in as_json("status", cluster.path)["nodes"])
+
+    need(wait_for(are_ready, 60), "the added host did not get ready")
+    run = cluster.run("match", "--segments=600", faults((0.5, "pause", "host-2", 600))).on_air()
+    need(wait_for(lambda: not are_ready(), 60), "the fault did not strike")
+    need(call("stop", cluster.path if CONTROL else older).returncode == 0, "stop failed")
+    run.kill()
+    conclude(wait_for(are_ready, 5), "whether the added host is ready after `stop`")

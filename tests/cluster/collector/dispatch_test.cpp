@@ -89,6 +89,19 @@ TEST_F(Dispatching, StoresThePreviewOfAHostThatFallsSilentAndPassesItOn) {
   EXPECT_TRUE(eventually([&] { return has_it(0) && has_it(1) && has_it(2); }));
 }
 
+TEST_F(Dispatching, APreviewOutlivesTheCollectorWhoseTurnItWas) {
+  BeatingHost host(cluster, 0, settings);
+  host.reporter->begin(kRun, 0, 0);
+  ASSERT_TRUE(eventually([&] { return host.vouched_by == 0b111; }));
+  host.reporter->send_preview(batch_of(3));
+  collectors[0].reset();
+  EXPECT_TRUE(eventually([&] {
+    return std::ranges::any_of(records_in(file_of(1)), [](const Incarnation& record) {
+      return record.mark && record.mark->preview;
+    });
+  }));
+}
+
 TEST_F(Dispatching, DropsTheLinkOfATowerThatBeatsOrAHostThatOrders) {
   const std::map<std::string, StandInMessage> wrong{{"tower-2", HostBeat{.run = settings.id}},
                                                     {"host-2", GuestOrder{.run = settings.id}}};

@@ -17,7 +17,7 @@ from promises.run_directory import Batch
 ONLY_STALLED = "outcomes that only a stall can have changed"
 OVERDUE = "blocks that came late to an untouched host"
 WITHHELD = "blocks that an untouched host held back"
-PREVIEWED = "previews that took the place of a batch"
+PREVIEWED = "previews that were stored"
 OVERRULED = "timely guests that gave way to a late try at home"
 # A guest is held to these by what befell its stand-in.
 OF_THE_PLAYER = Excuse.LOWER | Excuse.FROZEN | Excuse.DEAD | Excuse.UNFED

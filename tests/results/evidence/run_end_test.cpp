@@ -1,5 +1,6 @@
 #include "results/evidence/run_end.h"
 
+#include "results/outcomes/outcome_reader.h"
 #include "support/verdict_test.h"
 
 namespace layercast {
@@ -38,6 +39,19 @@ TEST_F(StoppedRun, AiredPastItsMarkOnlyWhatWasBothSentAndSealed) {
       EXPECT_EQ(end.unfinished(), aired < 30 ? RangeSet({7, 30}) : RangeSet());
     }
   }
+}
+
+TEST_F(StoppedRun, ListsNoReportOfASegmentThatNeverAired) {
+  std::erase_if(batches, [](const Batch& one) { return one.segment >= 10; });
+  Batch woken = batches.back();
+  woken.segment = 29;
+  woken.plans_heard.clear();
+  run->store(batches);
+  run->store(std::vector{seal(woken)});
+  OutcomeReader reader(run->directory());
+  ASSERT_TRUE(reader.end().never_aired(29));
+  EXPECT_EQ(reader.batches_of(9).size(), 2);
+  EXPECT_TRUE(reader.batches_of(29).empty());
 }
 
 TEST_F(StoppedRun, IsOwedAllThatAiredUntilAHostSaysWhereItLeftOff) {

@@ -251,13 +251,30 @@ TEST_F(PreviewsTest, ThatOfALostStandInHasItsGuests) {
   EXPECT_EQ(json()["stood_in"], 8);
 }
 
-TEST_F(PreviewsTest, OneGivesWayToItsBatchOrItsDraftWhateverThatSays) {
+TEST_F(PreviewsTest, NoLaterAbsenceOfItsOwnProcessTakesBackADecodeOrAMiss) {
   for (const bool is_draft : {false, true}) {
     SetUp();
+    preview.outcomes[0] = {0, Cause::kLoss};
     std::ranges::fill(home().outcomes, kDown);
     home().is_draft = is_draft;
-    EXPECT_EQ(causes(), (Json{{"none", 28}}));
+    EXPECT_EQ(causes(), (Json{{"none", 31}, {"loss", 1}}));
   }
+}
+
+TEST_F(PreviewsTest, ItsGuestsOutliveABatchOrADraftThatLacksThem) {
+  for (const bool is_draft : {false, true}) {
+    SetUp();
+    std::ranges::fill(batch(0, 2).outcomes, kDown);
+    preview.guests = {guests_of(0, {0, 4})};
+    home().is_draft = is_draft;
+    EXPECT_EQ(causes(), (Json{{"none", 32}}));
+  }
+}
+
+TEST_F(PreviewsTest, OneGivesWayToItsOwnProcesssLateTryAndIsStillListed) {
+  std::ranges::fill(home().outcomes, kLate);
+  EXPECT_EQ(causes(), (Json{{"none", 28}, {"missed", 4}}));
+  EXPECT_THAT(csv(ExportDetail::kAllReports), HasSubstr(",2,none,,host-2,no\n"));
 }
 
 TEST_F(PreviewsTest, OneDoesNotImproveOnAnotherProcesssLateTry) {
