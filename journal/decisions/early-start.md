@@ -1,5 +1,8 @@
 # Starting a segment while it is being filmed
 
+**This is not in the product.** 8b45eaae took it out, since it is a feature and 0.8.0 was to be finished with fixes only. Reverting that commit brings it back.
+It also moved the trailer to the last source packets, so it will need a new version of the header.
+
 `video.chunk_ms` says that the encoder hands a segment over in chunks. It is off by default.
 
 ## The problem
