@@ -25,6 +25,7 @@ TEST(Hint, SurvivesAsTextExactly) {
 
 // Q934. With enough such groups, no promise binds.
 TEST(Hint, SurvivesHoweverManyGroupsHaveSlack) {
+  bool none_bound = false;
   for (std::uint32_t groups = 1; groups <= 8; ++groups) {
     Scenario scenario = one_group({20, 40}, {}, 200);
     scenario.groups.resize(groups, scenario.groups.front());
@@ -34,7 +35,9 @@ TEST(Hint, SurvivesHoweverManyGroupsHaveSlack) {
     }
     const Planner planner(scenario);
     EXPECT_EQ(plan_of(Planner(planner.scenario(), planner.hint())), plan_of(planner)) << groups;
+    none_bound = none_bound || !nlohmann::json::parse(planner.hint()).contains("binding");
   }
+  EXPECT_TRUE(none_bound) << "or else this shows nothing";
 }
 
 TEST(Hint, OfAnOlderPlannerIsPassedOver) {
