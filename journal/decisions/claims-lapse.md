@@ -11,7 +11,7 @@ That rule was too wide. Whether a seat was *finished in time* may steer a move. 
 ## The design
 
 As a turn ends, the host counts the seats that it finished in time, its own and its guests apart. Its `TrackRecord` turns that into a bound on what it claims.
-A turn that lacked its block says nothing. Nor do seats that came after the block had opened.
+A turn that lacked slots says nothing, and nor do seats that came after the block had opened. A block that was whole but late does count: the link may be what is slow.
 
 | Choice | Taken | Rejected, by reasoning | Why |
 |---|---|---|---|

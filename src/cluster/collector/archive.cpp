@@ -48,7 +48,7 @@ void Archive::open() {
             if (!*found) return;
             open_ = true;
             held_ = std::move(**found);
-            for (const auto& [key, bytes] : in_memory_) held_.add(key);
+            held_.add(keys_in_memory_);
             opened_();
           });
 }
@@ -128,6 +128,7 @@ void Archive::commit() {
               for (const ReportKey& key : request.receipt.stored) {
                 held_.add(key);
                 in_memory_.erase(key);
+                keys_in_memory_.remove(key);
               }
               request.done(std::move(request.receipt));
             }
@@ -201,15 +202,17 @@ void Archive::store_all(ReportStore& store, std::vector<Request>& requests) {
 
 void Archive::hold_in_memory(Report report) {
   held_.add(report.key);
+  keys_in_memory_.add(report.key);
   in_memory_[report.key] = std::move(report.bytes);
 }
 
 std::vector<Report> Archive::recall(const Inventory& wanted, std::size_t count) const {
   std::vector<Report> reports;
   std::size_t size = 0;
-  for (const auto& [key, bytes] : in_memory_) {
-    if (reports.size() == count || size >= kFetchBytes) break;
-    if (wanted.contains(key)) size += reports.emplace_back(Report{key, bytes}).bytes.size();
+  if (in_memory_.empty()) return reports;
+  for (const ReportKey& key : keys_in_memory_.shared_with(wanted).earliest(count)) {
+    if (size >= kFetchBytes) break;
+    size += reports.emplace_back(Report{key, in_memory_.at(key)}).bytes.size();
   }
   return reports;
 }
@@ -299,7 +302,7 @@ void Archive::on_disk(std::function<void()> job, std::function<void(bool)> then)
         if (!result->failure.empty()) note_trouble(result->failure);
         if (result->damaged && std::exchange(open_, false)) {
           held_ = {};
-          for (const auto& [key, bytes] : in_memory_) held_.add(key);
+          held_.add(keys_in_memory_);
           open();
         }
         then(result->failure.empty());

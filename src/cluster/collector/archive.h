@@ -98,6 +98,7 @@ class Archive {
   Inventory unscrubbed_;  // In this round.
   bool scrubbing_ = false;
   std::map<ReportKey, std::string> in_memory_;
+  Inventory keys_in_memory_;
   std::vector<Request> waiting_;
   Subscription next_opening_;
   Instant next_commit_;

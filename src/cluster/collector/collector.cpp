@@ -89,14 +89,20 @@ class Collector final : public Role {
     if (node->role == RoleKind::kTower) link->retransmit_eagerly();
     Taker& taker = *writers_.emplace(*writer, take_from(*writer, std::move(link)))->second;
     if (node->role == RoleKind::kHost) {
-      taker.on_stand_in(std::bind_front(&Dispatch::hear, &dispatch_, node->index));
+      taker.on_stand_in([this, &taker, host = node->index](StandInMessage message) {
+        dispatch_.hear(host, std::move(message), /*gets_orders=*/&taker == link_to(host));
+      });
     }
   }
 
-  // An older link may be one that the host has given up.
+  // An older link may be one that the host has given up, or that of another process under its name.
+  Taker* link_to(std::uint32_t host) const {
+    const auto [first, last] = writers_.equal_range(host);
+    return first == last ? nullptr : std::prev(last)->second.get();
+  }
+
   void send_to_host(const MessageToHost& one) {
-    const auto [first, last] = writers_.equal_range(one.host);
-    if (first != last) std::prev(last)->second->send_stand_in(one.message);
+    if (Taker* taker = link_to(one.host)) taker->send_stand_in(one.message);
   }
 
   void accept_supervisor(std::unique_ptr<Link> link) {

@@ -26,7 +26,7 @@ Dispatch::Dispatch(const NodeContext& context, const Catalogue& catalogue, Archi
       worker_(context.loop),
       reviews_(context.loop.every(StandInRules().review, [this] { review(); })) {}
 
-void Dispatch::hear(std::uint32_t host, StandInMessage message) {
+void Dispatch::hear(std::uint32_t host, StandInMessage message, bool gets_orders) {
   const Instant now = BootClock::now();
   if (auto* preview = std::get_if<BatchPreview>(&message)) {
     return previews_.put(host, std::move(*preview), now);
@@ -37,7 +37,7 @@ void Dispatch::hear(std::uint32_t host, StandInMessage message) {
   if (found == runs_.end()) return read_settings(id);
   Run& run = *found->second;
   run.heard_at = now;
-  if (run.decider) run.decider->hear(host, std::move(message), now);
+  if (run.decider && gets_orders) run.decider->hear(host, std::move(message), now);
 }
 
 void Dispatch::lose(std::uint32_t host) {

@@ -24,7 +24,8 @@ class Dispatch {
   Dispatch(const NodeContext& context, const Catalogue& catalogue, Archive& archive, Send send);
 
   // As the Decider's. Until it has read a run's settings, it drops that run's messages.
-  void hear(std::uint32_t host, StandInMessage message);
+  // Only the link that gets the orders speaks for the host, or two processes would undo each other.
+  void hear(std::uint32_t host, StandInMessage message, bool gets_orders);
   void lose(std::uint32_t host);
 
  private:

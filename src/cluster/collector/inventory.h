@@ -25,7 +25,8 @@ struct Inventory {
   void update(const Inventory& newer);
 
   Inventory without(const Inventory& other) const;
-  // The same, but only in the runs that `other` names.
+  Inventory shared_with(const Inventory& other) const { return without(without(other)); }
+  // As without(), but only in the runs that `other` names.
   Inventory lacked_by(const Inventory& other) const;
   // What it holds of one run: of every host, or of one. The towers' records are always among it,
   // since they tell a host how far the run has gone.

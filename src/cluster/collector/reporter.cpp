@@ -141,9 +141,7 @@ void Reporter::say_goodbye() {
 bool Reporter::has_handed_on_all() const {
   const auto is_open = [](const auto& one) { return one->is_open(); };
   const auto lacks_any = [this](const auto& one) {
-    return one->is_open() && std::ranges::any_of(sealed_at_, [&](const auto& sealed) {
-             return !one->peer_holds().contains(sealed.first);
-           });
+    return one->is_open() && !sealed_.without(one->peer_holds()).empty();
   };
   return unsaved_.empty() && std::ranges::any_of(collectors_, is_open) &&
          std::ranges::none_of(collectors_, lacks_any);
@@ -416,6 +414,8 @@ void Reporter::submit_drafts(const IncarnationProgress& of) {
 void Reporter::submit(Report report) {
   if (unsaved_.empty()) await_spool();
   sealed_at_[report.key] = BootClock::now();
+  sealed_.add(report.key);
+  unbypassed_.insert(report.key);
   unsaved_[report.key] = std::move(report.bytes);
   if (report.key.is_of_a_segment() && report.key.incarnation == incarnation_) {
     reported_ = true;
@@ -448,6 +448,7 @@ void Reporter::inherit() {
   for (const ReportKey& key : spool_.held().earliest(std::numeric_limits<std::uint32_t>::max())) {
     sealed_at_.try_emplace(key, now);
   }
+  sealed_.add(spool_.held());
   note_acknowledgements();
   if (progress_.found()) submit_drafts(progress_.found()->progress);
 }
@@ -478,24 +479,31 @@ void Reporter::dial_collectors() {
 void Reporter::save() {
   if (saving_ || !spool_.is_open() || unsaved_.empty()) return;
   std::vector<Report> reports;
-  reports.reserve(unsaved_.size());
-  for (const auto& [key, bytes] : unsaved_) reports.push_back({key, bytes});
+  for (const auto& [key, bytes] : unsaved_) {
+    // A disk that has failed for long is not offered the whole backlog in each try.
+    if (bypassing_ && reports.size() == kReportsPerDelivery) break;
+    reports.push_back({key, bytes});
+  }
   saving_ = true;
-  spool_.add(std::move(reports), [this](const Receipt& receipt) { note_receipt(receipt); });
+  const bool is_a_part = reports.size() < unsaved_.size();
+  spool_.add(std::move(reports),
+             [this, is_a_part](const Receipt& receipt) { note_receipt(receipt, is_a_part); });
 }
 
-void Reporter::note_receipt(const Receipt& receipt) {
+void Reporter::note_receipt(const Receipt& receipt, bool was_a_part) {
   saving_ = false;
   for (const Refusal& refusal : receipt.refused) {
     spdlog::critical("the spool refused {}", describe(refusal));
     unsaved_.erase(refusal.key);
+    unbypassed_.erase(refusal.key);
   }
   if (receipt.stored.empty()) return bypass_spool();
   for (const ReportKey& key : receipt.stored) {
     unsaved_.erase(key);
+    unbypassed_.erase(key);
     note_progress(key);
   }
-  await_spool();
+  if (!was_a_part) await_spool();
   give();
   save();
 }
@@ -508,9 +516,9 @@ void Reporter::await_spool() {
 void Reporter::bypass_spool() {
   bypassing_ = !unsaved_.empty();
   if (!bypassing_) return;
-  for (const auto& [key, bytes] : unsaved_) {
+  for (const ReportKey& key : std::exchange(unbypassed_, {})) {
     if (spool_.held().contains(key)) continue;
-    spool_.hold_in_memory({key, bytes});
+    spool_.hold_in_memory({key, unsaved_.at(key)});
     note_progress(key);
   }
   give();
@@ -532,16 +540,21 @@ void Reporter::give() {
 void Reporter::note_acknowledgements() {
   const auto has_it = [this](const auto& one) { return one->peer_holds().contains(uncollected_); };
   while (std::ranges::any_of(collectors_, has_it)) ++uncollected_.segment;
-  std::erase_if(sealed_at_, [this](const auto& sealed) {
-    const auto holds = [&](const auto& one) { return one->peer_holds().contains(sealed.first); };
-    if (std::cmp_less(std::ranges::count_if(collectors_, holds), kCopiesToAcknowledge))
-      return false;
-    if (sealed.first.incarnation == incarnation_ && sealed.first.is_of_a_segment()) {
-      acknowledgement_times_.add(BootClock::now() - sealed.second);
-      if (!perhaps_forgotten()) progress_.note_acknowledged(sealed.first);
-    }
-    return true;
-  });
+  static_assert(kCopiesToAcknowledge == 2);
+  Inventory held_once;
+  Inventory held_twice;
+  for (const std::unique_ptr<Giver>& collector : collectors_) {
+    const Inventory held = sealed_.shared_with(collector->peer_holds());
+    held_twice.add(held.shared_with(held_once));
+    held_once.add(held);
+  }
+  sealed_ = sealed_.without(held_twice);
+  for (const ReportKey& key : held_twice.earliest(std::numeric_limits<std::uint32_t>::max())) {
+    const Instant sealed_at = sealed_at_.extract(key).mapped();
+    if (key.incarnation != incarnation_ || !key.is_of_a_segment()) continue;
+    acknowledgement_times_.add(BootClock::now() - sealed_at);
+    if (!perhaps_forgotten()) progress_.note_acknowledged(key);
+  }
   unacknowledged_.Set(static_cast<double>(sealed_at_.size()));
 }
 

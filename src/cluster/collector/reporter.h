@@ -11,6 +11,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -176,7 +177,7 @@ class Reporter {
   void dial_collectors();
   CollectorSet storing();
   void save();
-  void note_receipt(const Receipt& receipt);
+  void note_receipt(const Receipt& receipt, bool was_a_part);
   void await_spool();
   void bypass_spool();
   void note_progress(const ReportKey& key);
@@ -206,11 +207,13 @@ class Reporter {
 
   // On their way to the spool.
   std::map<ReportKey, std::string> unsaved_;
+  std::set<ReportKey> unbypassed_;  // Those of them that no collector could yet be given.
   bool saving_ = false;
   bool bypassing_ = false;
   Subscription patience_;
 
   std::map<ReportKey, Instant> sealed_at_;
+  Inventory sealed_;  // The same keys.
   // The incarnation's first batch that no collector has taken, and when that was last overdue.
   ReportKey uncollected_;
   Instant overdue_at_ = Instant::min();

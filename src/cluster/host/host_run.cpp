@@ -376,9 +376,8 @@ void HostRun::review_turns(std::uint32_t finished, Instant now) {
     const Instant deadline = gate_.origin_of(turn.segment) + scenario_.deadline_of(turn.segment);
     if (turn.segment >= finished && now < std::min(deadline, turn.ends + kLongestBacklog)) break;
     const Absence absence = own_absence_in(turn);
-    const bool had_the_block = gate_.is_released(turn.segment) &&
-                               gate_.missing_slots(turn.segment).empty() &&
-                               gate_.time_lost(turn.segment) == Duration::zero();
+    const bool had_the_block =
+        gate_.is_released(turn.segment) && gate_.missing_slots(turn.segment).empty();
     if (absence == Absence::kPaused) {
       played_turns_.push_back({.was_away = true});
     } else if (absence == Absence::kPresent && had_the_block) {

@@ -5,6 +5,7 @@
 
 #include "cluster/collector/archive.h"
 #include "cluster/collector/fixtures.h"
+#include "os/thread_usage.h"
 #include "results/format/envelope.h"
 #include "support/lower_limit.h"
 
@@ -118,6 +119,29 @@ TEST_F(Collectors, ReportsWaitOutAFullSpool) {
   }
   ASSERT_TRUE(acknowledged(host));
   EXPECT_TRUE(eventually([&] { return on_disk(spool_file()) == 6; }));
+}
+
+// Q938. To walk all earlier reports would make the last far dearer than the first.
+TEST_F(Collectors, AFullSpoolMakesNoReportDearerThanTheLastAndThenTakesThemAll) {
+  constexpr std::uint32_t kStep = 500;
+  constexpr std::uint32_t kAll = 21 * kStep;
+  RunningReporter host(cluster, "host-1");
+  host.reporter->begin(kRun, 0);
+  ASSERT_TRUE(eventually([&] { return on_disk(spool_file()) == 1; }));
+  {
+    const FullDisk full;
+    host.report({0, 1});
+    ASSERT_TRUE(eventually([&] { return host.reporter->is_bypassing(); }));
+    std::vector<Duration> costs;
+    for (std::uint32_t first = 1; first < kAll; first += kStep) {
+      const Duration before = thread_cpu_time();
+      host.report({first, first + kStep});
+      costs.push_back(thread_cpu_time() - before);
+    }
+    EXPECT_LT(std::ranges::min(std::span(costs).last(3)), 4 * costs.front());
+  }
+  EXPECT_TRUE(eventually([&] { return !host.reporter->is_bypassing(); }));
+  EXPECT_TRUE(eventually([&] { return on_disk(spool_file()) == kAll + 2; }));
 }
 
 // The spool's file and its journal cannot grow, and the progress record can be overwritten.

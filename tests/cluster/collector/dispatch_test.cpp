@@ -65,6 +65,31 @@ TEST_F(Dispatching, MovesALostHostsPhonesAndSendsThemHome) {
   EXPECT_TRUE(eventually([&] { return first.state.guests().empty(); }));
 }
 
+// Q107
+TEST_F(Dispatching, GivesGuestsToAHostThatRunsTwice) {
+  collectors[1].reset();
+  collectors[2].reset();
+  const BeatingHost first(cluster, 0, settings);
+  std::optional<BeatingHost> second(std::in_place, cluster, 1, settings);
+  ASSERT_TRUE(eventually([&] { return first.vouched_by != 0 && second->vouched_by != 0; }));
+  Caller twin(cluster, "host-1", kGiveService);
+  HostBeat beat = first.state.beat(BootClock::now());
+  ++beat.incarnation;
+  const Subscription again = cluster.loop.every(StandInRules().review, [&] {
+    beat.host_time = BootClock::now();
+    twin.link->send(serialize(StandInBytes{serialize(beat)}));
+  });
+  ASSERT_TRUE(eventually([&] { return twin.heard.size() > 3; }));
+
+  second.reset();
+  const auto gives_guests = [](const ReportMessage& one) {
+    const StandInMessage message = parse_stand_in_message(std::get<StandInBytes>(one).bytes);
+    const auto* order = std::get_if<GuestOrder>(&message);
+    return order != nullptr && order->guests.count() == 4;
+  };
+  EXPECT_TRUE(eventually([&] { return std::ranges::any_of(twin.heard, gives_guests); }));
+}
+
 TEST_F(Dispatching, GoesOnInAnyOneCollectorThatHasRestarted) {
   const BeatingHost first(cluster, 0, settings);
   collectors[0].reset();

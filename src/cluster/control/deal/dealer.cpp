@@ -218,9 +218,11 @@ std::optional<Shortage> refuse_outright(const ClusterMachine& machine, const Sce
     hosts.insert(Node{.role = RoleKind::kHost, .index = host}.name());
   const std::vector<Duration> restarts =
       restarts_of(scenario, [&](std::string_view name) { return hosts.contains(name); });
-  if (auto refusal = refuse_host_restarts(cores - nodes.cores_for_restarts, scenario, restarts))
+  if (auto refusal =
+          refuse_host_restarts(cores - nodes.cores_for_restarts, scenario, costs, restarts))
     return refusal;
-  return refuse_host_restarts(cores, scenario, restarts, restarts_of_back_end(machine, scenario));
+  return refuse_host_restarts(cores, scenario, costs, restarts,
+                              restarts_of_back_end(machine, scenario));
 }
 
 struct Room {

@@ -99,7 +99,7 @@ double memory_of_all(const Scenario& scenario, const Costs& costs, const Sizing&
     all = with_guest_receivers(all, cores);
     all.guests = sizing.hosts * std::min(sizing.rooms[0].phones, scenario.phones());
   }
-  return kFixedBytes + memory_for(scenario, costs.stored_plan, all);
+  return kFixedBytes + memory_for(scenario, costs.stored_plan, costs.settings_bytes, all);
 }
 
 CpuSplit split_for(const Machine& machine, const Scenario& scenario, const Costs& costs,
@@ -134,6 +134,7 @@ Costs measure_here(const Planner& planner, const ProcessChoice& choice) {
   costs.planning = tower.planning;
   costs.encoding = tower.encoding;
   costs.stored_plan = largest_stored_plan(planner);
+  costs.settings_bytes = serialize(RunSettings{.scenario = scenario}).size();
   return costs;
 }
 

@@ -33,6 +33,7 @@ std::optional<Shortage> refuse_memory_of(const RunSettings& settings, std::size_
   };
   std::map<std::pair<std::string, std::uint64_t>, Limit> limits;
   const std::map<std::string, std::string> names = common_names(nodes);
+  const std::size_t settings_bytes = serialize(settings).size();
   for (const auto& [node, resources, speed] : nodes) {
     if (!resources) continue;
     Tenants own = count_roles({&node, 1});
@@ -44,7 +45,8 @@ std::optional<Shortage> refuse_memory_of(const RunSettings& settings, std::size_
       own.guests = std::min(settings.room_of(node.index).phones, settings.scenario.phones());
     }
     const double more =
-        std::max(0.0, memory_for(settings.scenario, stored_plan, own) - resources->held_memory);
+        std::max(0.0, memory_for(settings.scenario, stored_plan, settings_bytes, own) -
+                          resources->held_memory);
     for (const auto& [key, free] : resources->free_memory) {
       Limit& limit = limits[{names.at(resources->machine_name), key}];
       limit.needed += more;

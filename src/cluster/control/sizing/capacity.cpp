@@ -35,6 +35,9 @@ constexpr double kHostSecondsPerByte = 6e-9;
 constexpr double kHostBytes = 10e6;
 constexpr double kSegmentsHeldByHost = 16;
 constexpr double kBytesOfAGuest = 12;  // In each open segment.
+// A node holds the settings as messages, as text, as JSON and as a scenario. A tower takes twice as
+// much. See journal/bugs/Q936-tables-are-left-out-of-the-memory.md.
+constexpr double kCopiesOfSettings = 10;
 
 // A crowd is heavy if it fills this share of its room, unless its phones need next to no CPU. See
 // journal/decisions/stalled-cores.md.
@@ -242,7 +245,8 @@ std::optional<Shortage> refuse_receivers(double cores, const Scenario& scenario,
                   .is_for_waking = true};
 }
 
-double memory_for(const Scenario& scenario, std::size_t stored_plan, const Tenants& tenants) {
+double memory_for(const Scenario& scenario, std::size_t stored_plan, std::size_t settings,
+                  const Tenants& tenants) {
   const double segment = static_cast<double>(scenario.budget) * slot_stride(scenario.packet_bytes);
   const double lead = segment * to_seconds(FeedSchedule(scenario).ahead()) /
                       to_seconds(scenario.times().frame_length());
@@ -254,9 +258,11 @@ double memory_for(const Scenario& scenario, std::size_t stored_plan, const Tenan
   const double for_guests = tenants.guest_receivers * receiver_of(kLargestCohort) +
                             kBytesOfAGuest * ResultTable::rows_for(scenario) * tenants.guests;
   const double plans = std::min(kPlansHeldByStore, 1.0 * kTowers * scenario.segments);
+  const double copies_of_settings =
+      kCopiesOfSettings * (tenants.hosts + tenants.back_end() + tenants.towers);
   // A host holds the feed's lead twice: to relay it, and to release it.
   return tenants.hosts * (kHostBytes + kSegmentsHeldByHost * segment + 2 * lead) +
-         tenants.receivers * receiver_of(phones_each) + for_guests +
+         tenants.receivers * receiver_of(phones_each) + for_guests + copies_of_settings * settings +
          tenants.stores * plans * stored_plan +
          tenants.towers * (plans_held_by_tower(scenario) * scenario.budget + lead);
 }

@@ -83,8 +83,9 @@ double cores_for_a_stream(const Scenario& scenario);
 // What so many receivers need beside their phones.
 double cores_to_wake(const Scenario& scenario, double receivers, Duration block);
 
-// In bytes, beside what the back end holds when idle.
-double memory_for(const Scenario& scenario, std::size_t stored_plan, const Tenants& tenants);
+// In bytes, beside what the back end holds when idle. `settings` is the length of their text.
+double memory_for(const Scenario& scenario, std::size_t stored_plan, std::size_t settings,
+                  const Tenants& tenants);
 std::optional<Shortage> refuse_memory(double needed, std::uint64_t free);
 
 // In bytes, on one collector: see journal/decisions/batches.md.

@@ -24,6 +24,7 @@ struct Costs {
   Duration dearest_phone{};
   Duration dearest_lone_phone{};  // With a receiver to itself.
   Duration settings{};            // See time_settings().
+  std::size_t settings_bytes = 0;
 };
 
 // The CPU time to write a run's settings and read them again, with all their tables and traces.

@@ -34,32 +34,48 @@ double cores_for_restarts(double cores) {
   return std::min(cores / 2, std::clamp(std::round(cores / 3), 1.0, 3.0));
 }
 
+// A stretch of restarts needs the time of all its starts, less its own length. That is a term for
+// its last restart less one for its first, so one pass finds the worst.
 std::optional<Shortage> refuse_host_restarts(double cores, const Scenario& scenario,
+                                             const Costs& costs,
                                              const std::vector<Duration>& restarts,
                                              const std::vector<Duration>& of_back_end) {
   const double allowed_s = to_seconds(kSegmentsToResume * scenario.times().frame_length());
-  for (std::size_t last = 0; last < restarts.size(); ++last) {
-    for (std::size_t first = 0; first <= last; ++first) {
-      const std::size_t hosts = last - first + 1;
-      const std::size_t others = std::ranges::count_if(of_back_end, [&](Duration time) {
-        return abs(time - std::clamp(time, restarts[first], restarts[last])) <
-               from_seconds(kHostStartSeconds);
-      });
-      const double needed_s =
-          kHostStartSeconds *
-              std::max(1.0, static_cast<double>(hosts + others) / (kUsableShare * cores)) -
-          to_seconds(restarts[last] - restarts[first]);
-      if (needed_s < allowed_s) continue;
-      return Shortage{
-          fmt::format("{} that the scenario restarts at {:g} s would take {:.0f} ms to resume, "
-                      "which is not within {} segments",
-                      counted(hosts, "host"), to_seconds(restarts[first]), needed_s * 1000,
-                      kSegmentsToResume),
-          hosts + others > 1 ? "longer segments or restarts that lie further apart"
-                             : "longer segments"};
-    }
+  // The host reads the settings, and then its receivers' starter does.
+  const double start_s = kHostStartSeconds + 2 * to_seconds(costs.settings);
+  const double each_s = start_s / (kUsableShare * cores);
+  const Duration near = from_seconds(start_s);
+  // Of hosts and the back end together: those that start before the stretch, and by its end.
+  const auto before = [&](std::size_t first) {
+    return static_cast<double>(
+        first +
+        (std::ranges::upper_bound(of_back_end, restarts[first] - near) - of_back_end.begin()));
+  };
+  const auto until = [&](std::size_t last) {
+    return static_cast<double>(
+        last + 1 +
+        (std::ranges::lower_bound(of_back_end, restarts[last] + near) - of_back_end.begin()));
+  };
+  const auto lag = [&](double starts, std::size_t at) {
+    return each_s * starts - to_seconds(restarts[at]);
+  };
+
+  double most_s = 0;
+  Range worst;
+  for (std::size_t first = 0, last = 0; last < restarts.size(); ++last) {
+    if (lag(before(last), last) < lag(before(first), first)) first = last;
+    const double needed_s = std::max(start_s, lag(until(last), last) - lag(before(first), first));
+    if (needed_s <= most_s) continue;
+    most_s = needed_s;
+    worst = {first, last + 1};
   }
-  return std::nullopt;
+  if (most_s < allowed_s) return std::nullopt;
+  return Shortage{
+      fmt::format("{} that the scenario restarts at {:g} s would take {:.0f} ms to resume, "
+                  "which is not within {} segments",
+                  counted(worst.size(), "host"), to_seconds(restarts[worst.begin]), most_s * 1000,
+                  kSegmentsToResume),
+      most_s > start_s ? "longer segments or restarts that lie further apart" : "longer segments"};
 }
 
 }  // namespace layercast::inline control

@@ -21,6 +21,7 @@ double cores_for_restarts(double cores);
 // Why hosts that start again at these times, on so many cores, could not resume in time. A node of
 // the back end that starts with them takes as much.
 std::optional<Shortage> refuse_host_restarts(double cores, const Scenario& scenario,
+                                             const Costs& costs,
                                              const std::vector<Duration>& restarts,
                                              const std::vector<Duration>& of_back_end = {});
 

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "cluster/control/deal/local_run.h"
+#include "cluster/control/sizing/restarts.h"
 #include "cluster/control/sizing/run_limits.h"
 #include "core/base/error.h"
 #include "core/base/random.h"
@@ -198,6 +199,38 @@ TEST(Sizing, RefusesAScenarioThatAHostCouldNotReadAgainInTime) {
   EXPECT_GE(size(400ms).phones_that_fit, 10);
   EXPECT_EQ(size(1200ms).phones_that_fit, 0);
   EXPECT_THAT(size(1200ms).limit, HasSubstr("to resume within 2 segments"));
+}
+
+// Q936. Twelve hosts took 2.4 GB with these settings.
+TEST(Sizing, CountsTheSettingsInEachNodesMemory) {
+  const auto fits = [](std::size_t settings_bytes, std::uint64_t free) {
+    const Costs costs{.phone = phone_of(20us), .settings_bytes = settings_bytes};
+    return size_for({8, free}, crowd_of(120), costs, {.hosts = 12}).phones_that_fit > 0;
+  };
+  EXPECT_TRUE(fits(2000, 2'400'000'000));
+  EXPECT_FALSE(fits(14'000'000, 2'400'000'000));
+  EXPECT_TRUE(fits(14'000'000, 5'000'000'000));
+}
+
+// Q935
+TEST(Sizing, CountsTheReadingOfTheSettingsInEachRestart) {
+  const std::vector<Duration> at_once(48, 3s);
+  EXPECT_FALSE(refuse_host_restarts(8, crowd_of(480), {}, at_once));
+  EXPECT_TRUE(refuse_host_restarts(8, crowd_of(480), {.settings = 150ms}, at_once));
+}
+
+// Q933. To try each stretch in turn would take days.
+TEST(Sizing, FindsTheWorstOfManyRestartsInOnePass) {
+  std::vector<Duration> hosts;
+  std::vector<Duration> back_end;
+  for (int i = 0; i < 100'000; ++i) (i % 2 == 0 ? hosts : back_end).emplace_back(i * 5s);
+  EXPECT_FALSE(refuse_host_restarts(2, crowd_of(10), {}, hosts, back_end));
+  // Each start takes 100 ms of these cores.
+  hosts.insert(hosts.begin() + 7, 15, 70s);
+  EXPECT_FALSE(refuse_host_restarts(2, crowd_of(10), {}, hosts, back_end));
+  back_end.insert(back_end.begin() + 7, 5, 70s);
+  EXPECT_THAT(refuse_host_restarts(2, crowd_of(10), {}, hosts, back_end).value().limit,
+              HasSubstr("16 hosts that the scenario restarts at 70 s would take 2100 ms"));
 }
 
 TEST(Sizing, RestartsTakeLongerOnFewerCoresButNeverLessThanTheForks) {
@@ -514,7 +547,7 @@ TEST(Sizing, CountsTheMemoryOfGuestReceivers) {
   const Tenants host{.hosts = 1, .receivers = 1, .phones = 1};
   Tenants standing_in = with_guest_receivers(host, 7.5);
   EXPECT_EQ(standing_in.guest_receivers, 8);
-  const auto memory = [](const Tenants& tenants) { return memory_for(crowd_of(1), 0, tenants); };
+  const auto memory = [](const Tenants& tenants) { return memory_for(crowd_of(1), 0, 0, tenants); };
   const double without_guests = memory(standing_in);
   EXPECT_GT(without_guests, memory(host) + 8 * kReceiverBytes);
   standing_in.guests = 100'000;
