@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 #include <map>
 #include <numeric>
 #include <set>
@@ -208,7 +209,7 @@ double share_beside_restarts(const ClusterMachine& machine, const Scenario& scen
 
 // Other hosts can take a weak host's phones, but not the back end's work or a host's restart.
 std::optional<Shortage> refuse_outright(const ClusterMachine& machine, const Scenario& scenario,
-                                        const Tenants& nodes) {
+                                        const Tenants& nodes, const TreePlaces& places) {
   const auto& [cores, costs, processor] = machine.speed;
   if (!machine.back_end.empty()) {
     if (auto refusal = refuse_nodes(cores, scenario, costs, nodes)) return refusal;
@@ -218,11 +219,14 @@ std::optional<Shortage> refuse_outright(const ClusterMachine& machine, const Sce
     hosts.insert(Node{.role = RoleKind::kHost, .index = host}.name());
   const std::vector<Duration> restarts =
       restarts_of(scenario, [&](std::string_view name) { return hosts.contains(name); });
+  if (restarts.empty()) return std::nullopt;
+  std::vector<Duration> others = searches_of(scenario, machine.hosts, places);
   if (auto refusal =
-          refuse_host_restarts(cores - nodes.cores_for_restarts, scenario, costs, restarts))
+          refuse_host_restarts(cores - nodes.cores_for_restarts, scenario, costs, restarts, others))
     return refusal;
-  return refuse_host_restarts(cores, scenario, costs, restarts,
-                              restarts_of_back_end(machine, scenario));
+  std::ranges::copy(restarts_of_back_end(machine, scenario), std::back_inserter(others));
+  std::ranges::sort(others);
+  return refuse_host_restarts(cores, scenario, costs, restarts, others);
 }
 
 struct Room {
@@ -335,6 +339,7 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
     dealing.sharing = std::move(sharing);
 
   const std::uint32_t phones = scenario.phones();
+  const TreePlaces places(hosts, dealing.left_out);
   const std::vector<Tenants> nodes = nodes_on(machines, scenario, hosts, dealing.left_out);
   std::optional<Shortage> refusal;
   const auto tenants_with = [&](std::size_t machine, std::uint32_t seats) {
@@ -380,7 +385,7 @@ Dealing deal_phones(const Scenario& scenario, std::uint32_t hosts, std::uint32_t
     if (!machine.hosts.empty())
       dealing.sure_share = std::min(dealing.sure_share, sure_share(machine.speed.cores));
 
-    if (const auto own = refuse_outright(machine, scenario, nodes[index]); own && !outright)
+    if (const auto own = refuse_outright(machine, scenario, nodes[index], places); own && !outright)
       outright = at(machine, *own);
 
     // Where no phone of its own could keep time, no guest could.

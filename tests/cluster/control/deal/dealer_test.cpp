@@ -247,6 +247,23 @@ TEST_F(Dealer, RefusesRestartsThatHostsCouldNotMakeInTimeAsALocalRunDoes) {
   EXPECT_TRUE(accepts(1000, 8, 0));
 }
 
+// Q939. On real hosts, the first took four segments to resume, and the second was kept.
+TEST_F(Dealer, CountsTheSearchesOfTheHostsWhoseRelaysAllRestart) {
+  add_machines(1, 8, 20'000, 190);
+  const auto accepts = [&](Range restarted) {
+    Scenario scenario{
+        .packet_bytes = 1400, .budget = 30, .groups = {{.name = "all", .phones = 380}}};
+    scenario.segments = 14;
+    scenario.spread_ms = 0;
+    for (std::uint64_t host = restarted.begin; host < restarted.end; ++host)
+      scenario.faults.push_back({.node = "host-" + std::to_string(host + 1), .at_s = 4});
+    return deal_phones(scenario, hosts, 1, machines).phones_that_fit > 0;
+  };
+  EXPECT_FALSE(accepts({0, 76}));
+  EXPECT_TRUE(accepts({190 - 78, 190}));
+  EXPECT_TRUE(accepts({0, 8}));
+}
+
 // V63
 TEST_F(Dealer, LeavesRoomOnlyWhereTheScenarioRestartsTheBackEnd) {
   add_machines(2, 2, 20'000);
