@@ -35,7 +35,7 @@ The formula's gap came from the first two, so only Wi-Fi tests it. Tables of thr
 
 ## Details that the manual leaves out
 
-- A resource block has 102 data elements in LTE broadcast, and 132 in NR, which sends one layer over the whole band. In 5G Broadcast it has 120, 108, 126 or 102
+- A resource block has 102 data elements in LTE broadcast, and 132 in NR ([now 108](../bugs/Q707-nr-pilots.md)), which sends one layer over the whole band. In 5G Broadcast it has 120, 108, 126 or 102
   at 1.25, 2.5, 7.5 or 15 kHz. LTE's broadcast subframes are adjacent in each frame.
 - The LTE curves that the thresholds are compared with are OpenAirInterface's for unicast, moved to the broadcast's code rate. ns-3's Wi-Fi curves are two to three times as wide as ours.
 - A Wi-Fi slot holds an IP packet of 1,500 bytes.

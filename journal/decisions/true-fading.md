@@ -38,6 +38,25 @@ At most four flat branches stand in for a profile. Their number and Rice factor 
 comes from matching quantiles of 32,768 draws of the band under EESM to those of the branches. Thresholds are raised by 1.5%, or 0.06 dB,
 for the errors of both. That figure was a first guess, and was not tuned.
 
+### The levels under a profile
+
+That first fit held for 9 MHz, single slots and the default `plan_for`, which was all that the audit tried. Outside them it gave false certificates:
+[Q515](../bugs/Q515-wide-band-seen-in-32-places.md), [Q501](../bugs/Q501-span-under-a-profile.md) and [Q504](../bugs/Q504-tail-beyond-the-quantiles.md).
+The branches stayed. Their levels now come from one estimator, which gives the law of the least power in a packet for the band and for the branches alike.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| Subbands a twentieth of the inverse delay spread apart | 32 of them | At MCS 28 under TDL-C300, EESM feels a notch over about 0.2 MHz |
+| Quantiles of a whole packet | A faster clock within a packet | The right speed differs by mode and level, and all modes meet one process |
+| Subset simulation down to 1e-7 | Going on at the last slope | With a line of sight the tail gets flatter further down, so that would flatter too |
+| Each stage's tail counts 5% more, and the 1.5% stay | More draws | That is about a stage's standard error, by our count |
+| Each mode has draws of its own | Shared bands | The tails differ by code rate, and one more mode then changes no other's levels |
+| Spans are ranked on the levels of one slot | Fitting each | The usual spans have 108 slots together |
+| Stand-in | Twelve true taps for phones and planner | A slot would cost hundreds of exponentials where it now costs three products |
+
+None of the other choices was built. The branches' memory is still matched to the band's mean power at 32 points, which stored runs need bit for bit.
+With a line of sight on a wide band, that can understate a block's variance under fast fading. By hand, the 1.5% cover it.
+
 ## The planner
 
 Fading is one class behind [the interface](channel-interface.md), and gives only paths. We expected to need importance sampling. On paper each kind gained

@@ -7,6 +7,7 @@
 #include "core/base/error.h"
 #include "core/planner/report/alternatives.h"
 #include "core/planner/run/bisection.h"
+#include "core/scenario/carriers/lte.h"
 #include "core/scenario/packet_choice.h"
 
 namespace layercast::inline cli {
@@ -31,14 +32,19 @@ LargerCarrier larger_carrier(const Scenario& scenario, const Assessment& assessm
   constexpr double kShareSteps = 20;
   const double steps = standard.air ? standard.air->period_ms : kShareSteps;
   const double now = standard.air ? standard.air->on_ms : standard.share * steps;
-  const std::optional<std::uint32_t> enough = first_enough(
-      std::lround(std::ceil(needed * now)), std::lround(std::floor(now)) + 1, std::lround(steps),
-      [&](std::int64_t more) {
-        const auto value = static_cast<double>(more);
-        return standard.air ? fits_with("subframes", value) : fits_with("share", value / steps);
-      });
-  if (standard.air) found.subframes = enough;
-  if (!standard.air && enough) found.share = *enough / steps;
+  const std::int64_t most = standard.air ? kMostLteSubframes : std::lround(steps);
+  const std::int64_t least = std::lround(std::floor(now)) + 1;
+  const auto fits_in = [&](std::int64_t more) {
+    const auto value = static_cast<double>(more);
+    return standard.is_given_as_share ? fits_with("share", value / steps)
+                                      : fits_with("subframes", value);
+  };
+  if (least <= most) {
+    const std::optional<std::uint32_t> enough =
+        first_enough(std::lround(std::ceil(needed * now)), least, most, fits_in);
+    if (!standard.is_given_as_share) found.subframes = enough;
+    if (standard.is_given_as_share && enough) found.share = *enough / steps;
+  }
   for (const double wider : standard.wider_mhz) {
     if (!found.mhz && fits_with("mhz", wider)) found.mhz = std::lround(wider);
   }

@@ -12,7 +12,7 @@ namespace layercast::inline cli {
 // Each is the least that is enough by itself.
 struct LargerCarrier {
   std::optional<std::uint32_t> subframes;
-  // In steps of 5%, where the standard has no whole subframes.
+  // In whole subframes on LTE, and else in steps of 5%.
   std::optional<double> share;
   std::optional<std::uint32_t> mhz;
   // Whether the scenario has a `budget`, which would have to go.

@@ -168,8 +168,12 @@ std::optional<std::string> budget_offer(const Scenario& scenario, std::uint32_t 
   std::string offer = fmt::format("budget = {}", scenario.stated(slots));
   if (scenario.carrier && slots > scenario.most_slots()) {
     if (scenario.carrier->is_standard) return std::nullopt;
-    offer += fmt::format(" with carrier.slots_per_s = {:.0f}",
-                         std::ceil(1000.0 * slots / scenario.segment_ms));
+    const double slots_per_s = std::ceil(1000.0 * slots / scenario.segment_ms);
+    offer += fmt::format(" with carrier.slots_per_s = {:.0f}", slots_per_s);
+    if (const std::optional<double> mhz = scenario.carrier->mhz) {
+      offer += fmt::format(" and carrier.mhz = {:.5g}",
+                           *mhz * slots_per_s / scenario.carrier->slots_per_s);
+    }
   }
   return offer + (scenario.coding.packets.empty() ? "" : ", without coding.packets");
 }

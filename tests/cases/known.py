@@ -4,6 +4,9 @@ OPEN = {
     "Q706",
     "KB34",
     "N202",
+    "Q505",
+    "Q506",
+    "Q509",
     "V478",
     "V455",
     "V357",
@@ -41,6 +44,7 @@ OPEN = {
 
 # Bugs that were found twice: the later ID, and the first.
 FOUND_AGAIN = {
+    "Q515b": "Q515",
     "KA10b": "KA10",
     "KA10c": "KA10",
     "B6b": "B6",

@@ -76,7 +76,8 @@ def test_a_carrier_that_is_too_small_is_told_the_rate_that_would_do(
     plan = layercast.json("plan", *small, status=3)
     assert plan["carrier_share"] > 1
     rate = math.ceil(1000 * plan["min_budget"] / 300)
-    assert f"with carrier.slots_per_s = {rate}\n" in layercast("plan", *small, status=3).stdout
+    offer = f"with carrier.slots_per_s = {rate} and carrier.mhz = "
+    assert offer in layercast("plan", *small, status=3).stdout
     assert layercast.json("plan", *small, "--set", f"carrier.slots_per_s={rate}")["feasible"]
 
 

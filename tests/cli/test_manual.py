@@ -15,7 +15,7 @@ MANUAL = [ROOT / "README.md", *sorted(DOCS.rglob("*.md"))]
 # A run's stored settings have these keys, but no scenario may.
 ONLY_STORED = set(
     "assumed cap cell_fades chosen independent later_ms place shorter slots slots_per_packet "
-    "open_profile quantiles_db spread_edge stated_budget thresholds_db".split()
+    "open_profile quantiles_db slot_by_slot spread_edge stated_budget thresholds_db".split()
 )
 
 

@@ -9,6 +9,8 @@ from browser import DESKTOP, Browser
 from program import Program, write_scenario
 
 PROFILES = ("flat", "tdl-a30", "tdl-b100", "tdl-c300")
+# At 20 dB, the reference loses 5.0% of the slots under either, and under 2% under the others.
+NEARLY_FLAT = ("flat", "tdl-a30")
 ROAD = """
 carrier = { standard = "lte-broadcast", mhz = 10, mcs = [9] }
 segments = 4
@@ -55,14 +57,14 @@ def test_the_headroom_holds_under_each(layercast: Program, tmp_path: Path) -> No
     text = ROAD.replace("sinr_db = 11", "sinr_db = 20").replace("= 100 }", "= 20 }")
     file = write_scenario(tmp_path, text)
     (group,) = layercast.json("plan", file)["groups"]
-    assert group["profile"] == "flat"
+    assert group["profile"] in NEARLY_FLAT
     fallen = f"--set=group.road.sinr_db={20 - group['headroom']['sinr_db']}"
     shares: dict[str, float] = {}
     for each in PROFILES:
         truth = layercast.json("plan", file, "--freeze", fallen, named(each))["with_bursts"]
         shares[each] = truth["groups"][0]["mean_success"]
     assert min(shares.values()) == pytest.approx(0.96, abs=0.02)
-    assert min(shares.values()) < shares["flat"]
+    assert min(shares.values()) < shares[group["profile"]]
 
 
 def test_a_sweep_and_its_runs_name_the_profile_that_phones_met(
@@ -77,7 +79,8 @@ def test_a_sweep_and_its_runs_name_the_profile_that_phones_met(
         tmp_path / "o",
     )
     points = layercast.json("sweep", file, *options)["points"]
-    assert [point["groups"][0]["profile"] for point in points] == ["flat", "tdl-c300"]
+    strong, weak = (point["groups"][0]["profile"] for point in points)
+    assert strong in NEARLY_FLAT and weak == "tdl-c300"
     run = tmp_path / "o/points/2"
     (group,) = json.loads((run / "run.json").read_text())["scenario"]["group"]
     assert (group["fading"]["profile"], group["fading"]["open_profile"]) == ("tdl-c300", True)

@@ -15,6 +15,10 @@ struct PacketSpan {
   bool is_single() const { return later_ms.empty(); }
   // From the start of the first subframe to that of the last.
   double length_ms() const { return is_single() ? 0 : later_ms.back(); }
+  // How long after a packet's start a new spell of drift or an event still touches it.
+  double exposed_ms() const { return is_met_at_start ? 0 : length_ms(); }
+  // A chain without `step_ms` steps with each subframe. This is a step's part of a packet's time.
+  double step_ms(double packet_ms) const { return packet_ms / subframes(); }
 
   // When the subframes of packets at these times begin, packet by packet.
   std::vector<double> subframes_ms(std::span<const double> packets_ms) const;
@@ -29,6 +33,8 @@ struct PacketSpan {
 
   // When each further subframe begins, after the first. They rise.
   std::vector<double> later_ms;
+  // Only in settings of format 6, whose packets met drift and events as their first subframe did.
+  bool is_met_at_start = false;
 };
 
 }  // namespace layercast::inline channel

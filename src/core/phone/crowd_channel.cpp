@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "core/scenario/event_channels.h"
+
 namespace layercast::inline phone {
 namespace {
 
@@ -72,10 +74,22 @@ Range CrowdChannel::slots_struck(const ChannelEvent& event, std::size_t group) c
     const Milliseconds in_block = time - scenario_.start_of(segment_);
     return sampler_.times().first_from((in_block - Milliseconds(Duration(1)) / 2).count());
   };
-  const Range slots =
-      scenario_.unrounded_events
-          ? Range{unrounded_from(event.at_s), unrounded_from(event.at_s + event.for_s)}
-          : Range{slot_from(event.start()), slot_from(event.end())};
+  Range slots = scenario_.unrounded_events
+                    ? Range{unrounded_from(event.at_s), unrounded_from(event.at_s + event.for_s)}
+                    : Range{slot_from(event.start()), slot_from(event.end())};
+  const PacketSpan& span = event.loss.span;
+  const auto reaches_into_event = [&](std::uint64_t slot) {
+    return std::ranges::any_of(span.later_ms, [&](double later_ms) {
+      const Duration time =
+          scenario_.start_of(segment_) +
+          std::chrono::round<Duration>(Milliseconds(sampler_.times().starts()[slot] + later_ms));
+      return event.start() <= time && time < event.end();
+    });
+  };
+  // `later_ms` has the longest wait of any packet, but none outlasts its segment's time on air.
+  if (span.exposed_ms() > 0 && segments_during(scenario_, event).begin <= segment_) {
+    while (slots.begin > 0 && reaches_into_event(slots.begin - 1)) --slots.begin;
+  }
   return slots.empty() || std::ranges::count(event.groups, group) > 0 ? slots : Range{};
 }
 

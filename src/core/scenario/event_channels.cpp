@@ -94,7 +94,7 @@ class Overlay {
       return replay->duration_ms(spot) * spot.mean_loss() / static_cast<double>(spot.outages());
     }
     const TwoStateChain chain = *chain_of(process, coverage_);
-    const double slot_ms = 1.0 * scenario_.segment_ms / scenario_.budget;
+    const double slot_ms = sum_.span.step_ms(1.0 * scenario_.segment_ms / scenario_.budget);
     const double step_ms = chain.clock == TwoStateChain::Clock::kSteps ? chain.step_ms : slot_ms;
     const double unit_ms = chain.clock == TwoStateChain::Clock::kMilliseconds ? 1 : step_ms;
     return unit_ms / chain.forget_rate / (1 - loss_of(process));

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <set>
 
+#include "core/scenario/carriers/lte.h"
 #include "core/scenario/file/document.h"
 #include "core/scenario/file/file_attachments.h"
 #include "core/scenario/file/trace_spots.h"
@@ -104,6 +105,17 @@ void note_channels_alike_in_all_modes(const Scenario& scenario, std::vector<std:
 }
 
 void add_notes(const Scenario& scenario, std::vector<std::string>& notes) {
+  if (scenario.packet_choice && scenario.air && scenario.air->on_ms > kMostLteSubframes) {
+    notes.push_back(fmt::format(
+        "an LTE cell gives broadcast at most {} subframes in {}. More take a carrier of their own, "
+        "which is standard = \"5g-broadcast\".",
+        kMostLteSubframes, kLteFrameMs));
+  }
+  if (lacks_room_for_budget(scenario)) {
+    notes.push_back(fmt::format(
+        "no rate with room for the budget keeps the promises, so the plan has all {} of {}.",
+        counted(scenario.budget, "slot"), scenario.modes.front().name));
+  }
   if (const std::string met = profiles_met(scenario); !met.empty()) {
     notes.push_back(
         "without fading.profile, the promise holds under each of the four, and phones "
@@ -227,10 +239,10 @@ LoadedScenario load_scenario(const ScenarioRequest& request, Scenario (*choose)(
       open_packet_choice(root, request.assume_independent, scenario);
     });
     if (choose != nullptr) scenario = choose(scenario);
-    meet_neediest_profiles(scenario);
   } else if (request.assume_independent) {
     assume_independent(scenario);
   }
+  meet_neediest_profiles(scenario);
   add_notes(scenario, loaded.notes);
   // A file may be read for several groups, and again to freeze it.
   std::set<std::string> said;

@@ -95,6 +95,12 @@ void take_shape(const PacketShape& shape, Scenario& scenario) {
   scenario.budget = shape.budget;
 }
 
+bool lacks_room_for_budget(const Scenario& shaped) {
+  const std::shared_ptr<const PacketChoice>& choice = shaped.packet_choice;
+  return choice && choice->has_budget && choice->standard.has_one_mode &&
+         shaped.budget < choice->shapes.back().budget;
+}
+
 std::vector<Scenario> in_each_shape(const Scenario& scenario) {
   const std::vector<PacketShape>& shapes = scenario.packet_choice->shapes;
   std::vector<Scenario> all;
@@ -131,7 +137,10 @@ Scenario in_shorter_packets(Scenario scenario) {
 
 void span_channels(Scenario& scenario) {
   if (!scenario.carrier) return;
-  for_each_channel(scenario, [&](LossModel& model) { model.span = scenario.carrier->span; });
+  for_each_channel(scenario, [&](LossModel& model) {
+    model.span = scenario.carrier->span;
+    if (model.radio) model.radio->fit_to(model.span);
+  });
 }
 
 }  // namespace layercast::inline scenario

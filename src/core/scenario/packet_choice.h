@@ -43,6 +43,10 @@ inline std::string setting_for(const PacketSpan& span) {
 // Gives the scenario the shape's carrier, all its modes and its budget, and leaves the channels.
 void take_shape(const PacketShape& shape, Scenario& scenario);
 
+// Whether it is at a rate of Wi-Fi that has fewer slots than the user's budget, and so has them
+// all.
+bool lacks_room_for_budget(const Scenario& shaped);
+
 // For each shape of its choice in which its layers are within the limit, and for at least one. Each
 // has the channels, the events and the budget that were read. All else is as in this scenario.
 std::vector<Scenario> in_each_shape(const Scenario& scenario);

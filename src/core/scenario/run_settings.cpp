@@ -81,7 +81,7 @@ Json keys_of(const RadioLink& radio) {
     if (const double khz = radio.propagation->spacing_khz(); khz > 0)
       table["fading"]["spacing_khz"] = khz;
     if (!radio.open_profiles.empty()) table["fading"]["open_profile"] = true;
-    // They would take each receiver a tenth of a second to work out.
+    // They would take each receiver a tenth of a second or more to work out.
     if (fading->profile != DelayProfile::kFlat)
       table["fading"]["quantiles_db"] = radio.propagation->band_quantiles();
   }
@@ -225,6 +225,7 @@ Json document_of(const Scenario& scenario) {
     if (!carrier->span.is_single()) {
       table["carrier"].update(
           {{"later_ms", carrier->span.later_ms}, {"stated_budget", scenario.stated_budget()}});
+      if (!carrier->span.is_met_at_start) table["carrier"]["slot_by_slot"] = true;
     }
     if (!carrier->chosen.empty()) table["carrier"]["chosen"] = carrier->chosen;
     for (const auto& [span, packet_bytes] : carrier->shorter) {

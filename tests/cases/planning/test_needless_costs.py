@@ -12,9 +12,12 @@ from cases.marks import case
 
 @case("T810")
 def test_a_planned_event_costs_no_bitrate_long_before_it():
-    """With --control, it is not planned."""
+    """The event needs packets of one slot, so both runs have those.
+
+    With --control, it is not planned.
+    """
     calm = """
-carrier = { standard = "lte-broadcast", mhz = 10, mcs = [4, 9, 14, 20] }
+carrier = { standard = "lte-broadcast", mhz = 10, mcs = [4, 9, 14, 20], packet_slots = 1 }
 video.layer_kbps = [300, 1000, 2000]
 [[group]]
 name = "stands"

@@ -108,12 +108,19 @@ TEST(PacketSpan, AFadingPhoneLosesExactlyThePacketsOfWhichItLosesASubframe) {
        {link_with({6}, Fading{2}), link_with({10}, Fading{100}), link_with({4}, Fading{20, 5}),
         link_with({8}, Fading{10}, {2, 100}), link_with({1}, std::nullopt, {1, 100})}) {
     const std::vector<int> spanned = packets_lost_on(link, 1, kSpan);
-    // A spell of drift may end within a packet.
-    EXPECT_NEAR(share_of(spanned), share_of(packets_lost_on(link, kSubframes, {})), 1e-4);
+    EXPECT_EQ(spanned, packets_lost_on(link, kSubframes, {}));
     EXPECT_GT(share_of(spanned), 1.02 * share_of(packets_lost_on(link, 1, {})));
     const double expected = packet_loss({.radio = link, .span = kSpan}, 1);
     EXPECT_NEAR(expected, share_of(spanned), 0.15 * expected);
   }
+}
+
+// Q507
+TEST(PacketSpan, EachSubframeMeetsTheDriftOfItsOwnMoment) {
+  const RadioLink link = link_with({3}, std::nullopt, {5, 0.004});
+  const std::vector<int> truth = packets_lost_on(link, kSubframes, {});
+  EXPECT_EQ(packets_lost_on(link, 1, kSpan), truth);
+  EXPECT_LT(share_of(packets_lost_on(link, 1, {kSpan.later_ms, true})), 0.85 * share_of(truth));
 }
 
 TEST(PacketSpan, ASteadySignalLosesEachSubframeByItself) {

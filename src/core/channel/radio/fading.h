@@ -42,9 +42,10 @@ struct Fading {
 };
 
 // How the flat branches of wideband.h stand in for a profile, in dB from the mean power. The first
-// row has quantiles of their power. Each further row has the same quantiles of the highest
-// threshold that one mode could have and still decode.
-inline constexpr std::size_t kBandQuantiles = 29;
-using BandQuantiles = std::vector<std::array<double, kBandQuantiles>>;
+// row has rising quantiles of their least power in a packet. Each further row has the same
+// quantiles of the highest threshold that one mode could have and still decode the packet.
+using BandQuantiles = std::vector<std::vector<double>>;
+inline constexpr std::size_t kBandQuantiles = 47;
+inline constexpr std::size_t kBandQuantilesOfFormat6 = 29;
 
 }  // namespace layercast::inline channel

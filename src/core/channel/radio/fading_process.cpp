@@ -24,9 +24,6 @@ FadingProcess::FadingProcess(const Branches& branches, double doppler_hz, double
       blur_(blur),
       sight_(static_cast<float>(std::sqrt(branches.sight))),
       points_per_ms_(doppler_hz * kPointsInPeriod / 1000) {
-  // A straight line between two points keeps (2 + J0) / 3 of their power on average.
-  static_assert(kPointsInPeriod == 12);
-  constexpr double kKeptByLine = (2 + 0.932627) / 3;
   for (int branch = 0; branch < branches.count; ++branch) {
     const double power = branch == 0 ? branches.first_scatter : branches.other_scatter;
     scatter_[branch] = static_cast<float>(std::sqrt(power / 2 / kKeptByLine) / kTapeUnit * 0x1p-16);
@@ -54,18 +51,6 @@ std::vector<TapeTime> FadingProcess::times_of(double start_ms,
     return static_cast<TapeTime>(std::fmod((start_ms + ms) * points_per_ms_, kTapePoints) * 0x1p32);
   });
   return times;
-}
-
-std::vector<float> FadingProcess::sample(std::size_t count) const {
-  std::vector<float> powers;
-  powers.reserve(count);
-  const Random random(Stream::kRadioLink, {count});
-  while (powers.size() < count) {
-    const Random own = random.fork(powers.size());
-    follow<1>(own, own.fork(0), std::array{TapeTime{0}},
-              [&](std::uint32_t /*slot*/, const auto& power_of) { powers.push_back(power_of(0)); });
-  }
-  return powers;
 }
 
 }  // namespace layercast::inline channel

@@ -40,12 +40,20 @@ inline constexpr double kToHalfDb = 0.26;
 // The factor on a slot's power that stands for the BLER curve, at this quantile of it.
 double dither_at(double share, double blur);
 
+// A straight line between two of the tape's points keeps (2 + J0) / 3 of their power on average.
+inline constexpr double kKeptByLine = (2 + 0.932627) / 3;
+static_assert(kPointsInPeriod == 12);
+
 class FadingProcess {
  public:
+  static constexpr int kDitherBits = 12;
+  static constexpr double kRarestDither = 0.5 / (1 << kDitherBits);
+
   // The BLER curve is `blur` times as wide as without fading.
   FadingProcess(const Branches& branches, double doppler_hz, double blur);
 
   const Branches& branches() const { return branches_; }
+  double blur() const { return blur_; }
   // The standard deviation of the dither.
   double dither_db() const;
 
@@ -60,12 +68,7 @@ class FadingProcess {
   void follow(Random paths, Random errors, std::span<const TapeTime> times,
               const auto& visit) const;
 
-  // So many independent powers, dither included.
-  std::vector<float> sample(std::size_t count) const;
-
  private:
-  static constexpr int kDitherBits = 12;
-
   template <std::uint32_t kPhones, int kBranches>
   void follow(Random paths, Random errors, std::span<const TapeTime> times,
               const auto& visit) const;

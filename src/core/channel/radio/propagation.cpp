@@ -107,7 +107,7 @@ std::vector<double> over_drift(double deviation_db, const auto& loss_at) {
   return means;
 }
 
-// Many groups have the same fading, whose samples take up to a tenth of a second.
+// Many groups have the same fading, whose samples take a tenth of a second or more.
 template <typename Value, typename Key>
 std::shared_ptr<Value> shared_by(const Key& key, const auto&... arguments) {
   static std::mutex mutex;
@@ -158,21 +158,25 @@ double unfaded_loss(double margin_db) {
 }
 
 Propagation::Propagation(std::optional<Fading> fading, SlowDrift drift, Antennas antennas,
-                         std::vector<double> code_rates, const BandQuantiles& known,
-                         double spacing_khz)
+                         std::vector<double> code_rates, BandQuantiles known, double spacing_khz,
+                         PacketSpan span)
     : fading_(fading),
       drift_(drift),
       antennas_(antennas),
       code_rates_(std::move(code_rates)),
-      spacing_khz_(spacing_khz) {
+      known_(std::move(known)),
+      spacing_khz_(spacing_khz),
+      span_(std::move(span)) {
   if (!varies()) return;
   ensure(!is_wide() || !code_rates_.empty());
   Fading its = fading.value_or(Fading{.rician_k = HUGE_VAL});
   process_ = shared_by<MadeOnce<FadingProcess>>(std::tuple(its, antennas));
-  its.doppler_hz = 0;
-  tables_ = shared_by<Tables>(std::tuple(its, antennas, code_rates_, drift.deviation_db, known),
-                              is_wide() ? code_rates_.size() : 1);
-  if (!known.empty()) tables_->levels.get([&] { return Levels(known); });
+  const std::vector<double> later_ms = is_wide() ? span_.later_ms : std::vector<double>();
+  if (later_ms.empty()) its.doppler_hz = 0;
+  tables_ = shared_by<Tables>(
+      std::tuple(its, antennas, code_rates_, drift.deviation_db, known_, later_ms),
+      is_wide() ? code_rates_.size() : 1);
+  if (!known_.empty()) tables_->levels.get([&] { return Levels(known_); });
 }
 
 Propagation Propagation::with_chain(std::optional<Fading> fading, SlowDrift drift) {
@@ -187,7 +191,14 @@ std::shared_ptr<const Propagation> Propagation::under(DelayProfile profile,
   std::optional<Fading> fading = fading_;
   if (fading) fading->profile = profile;
   return std::make_shared<const Propagation>(fading, drift_, antennas, code_rates_, BandQuantiles(),
-                                             spacing_khz_);
+                                             spacing_khz_, span_);
+}
+
+std::shared_ptr<const Propagation> Propagation::in_packets_of(const PacketSpan& span) const {
+  if (span.later_ms == span_.later_ms) return std::make_shared<const Propagation>(*this);
+  return std::make_shared<const Propagation>(fading_, drift_, antennas_, code_rates_,
+                                             span_.is_single() ? known_ : BandQuantiles(),
+                                             spacing_khz_, span);
 }
 
 // Under Clarke's spectrum a subcarrier leaks at most (pi f / spacing)^2 / 6 of its scattered power
@@ -212,8 +223,9 @@ const FadingProcess& Propagation::process() const {
 
 const Propagation::Levels& Propagation::levels() const {
   return tables_->levels.get([&] {
-    return Levels(fading_ && is_wide() ? channel::band_quantiles(*fading_, antennas_, code_rates_)
-                                       : BandQuantiles());
+    return Levels(fading_ && is_wide()
+                      ? channel::band_quantiles(*fading_, antennas_, code_rates_, span_)
+                      : BandQuantiles());
   });
 }
 

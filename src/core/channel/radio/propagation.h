@@ -8,6 +8,7 @@
 
 #include "core/base/made_once.h"
 #include "core/base/random.h"
+#include "core/channel/packet_span.h"
 #include "core/channel/radio/fading.h"
 
 namespace layercast::inline channel {
@@ -36,14 +37,16 @@ class Propagation {
  public:
   // A delay profile needs each mode's code rate. `known` is empty, or what band_quantiles() gave.
   Propagation(std::optional<Fading> fading, SlowDrift drift, Antennas antennas = {},
-              std::vector<double> code_rates = {}, const BandQuantiles& known = {},
-              double spacing_khz = 0);
+              std::vector<double> code_rates = {}, BandQuantiles known = {}, double spacing_khz = 0,
+              PacketSpan span = {});
 
   // Of a stored run whose phones met fading_chain.h. Its mean losses are the chain's.
   static Propagation with_chain(std::optional<Fading> fading, SlowDrift drift);
 
   // The same fading and drift. It must have the code rates that the profile needs.
   std::shared_ptr<const Propagation> under(DelayProfile profile, const Antennas& antennas) const;
+  // The same for packets of this span. Known quantiles are those of the first span that it is told.
+  std::shared_ptr<const Propagation> in_packets_of(const PacketSpan& span) const;
 
   const std::optional<Fading>& fading() const { return fading_; }
   const SlowDrift& drift() const { return drift_; }
@@ -60,7 +63,7 @@ class Propagation {
   const FadingProcess& process() const;
   // Empty without a delay profile.
   const BandQuantiles& band_quantiles() const;
-  // A slot is lost where the process has less power than this.
+  // A packet is lost if the process has less power than this in any of its slots.
   float level_at(double margin_db, std::size_t mode) const;
 
   // Over the fading and the drift. It is read from a table, and no promise rests on it.
@@ -81,7 +84,9 @@ class Propagation {
   SlowDrift drift_;
   Antennas antennas_;
   std::vector<double> code_rates_;
+  BandQuantiles known_;
   double spacing_khz_;
+  PacketSpan span_;
   bool has_chain_ = false;
   std::shared_ptr<MadeOnce<FadingProcess>> process_;
   std::shared_ptr<Tables> tables_;

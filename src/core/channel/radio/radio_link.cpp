@@ -40,6 +40,13 @@ std::size_t RadioLink::sturdiest_mode() const {
   return std::ranges::min_element(thresholds_db) - thresholds_db.begin();
 }
 
+void RadioLink::fit_to(const PacketSpan& span) {
+  propagation = propagation->in_packets_of(span);
+  for (std::shared_ptr<const Propagation>& open : open_profiles) {
+    open = open->fading() == propagation->fading() ? propagation : open->in_packets_of(span);
+  }
+}
+
 double RadioLink::memory(double placement, double ms) const {
   double most = 0;
   for (std::size_t mode = 0; mode < thresholds_db.size(); ++mode) {

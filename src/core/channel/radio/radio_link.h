@@ -10,6 +10,7 @@
 namespace layercast::inline channel {
 
 class Propagation;
+struct PacketSpan;
 
 struct SeatMap {
   // A seat has the placements above its share's start, up to and with its end. So the seat at a
@@ -30,6 +31,8 @@ struct SeatMap {
 struct RadioLink {
   // The mode that loses least.
   std::size_t sturdiest_mode() const;
+  // Under a delay profile, the levels at which packets are lost depend on their span.
+  void fit_to(const PacketSpan& span);
   // About the most that a phone's losses in any mode are correlated from one stretch of this
   // length to the next, as the ratio of a geometric series.
   double memory(double placement, double ms) const;

@@ -61,7 +61,8 @@ RadioBlock::RadioBlock(const RadioLink& link, double start_ms, std::span<const d
     : link_(&link), start_ms_(start_ms), slots_ms_(slots_ms), span_(std::move(span)) {
   if (link.propagation->has_chain() || SeatLink(link, 0, 0).is_memoryless()) return;
   times_ = link.propagation->process().times_of(start_ms, span_.subframes_ms(slots_ms));
-  powers_.resize(std::size_t{words_for(times_.size())} * kWordSlots);
+  powers_.resize(std::size_t{words_for(slots_ms.size())} * kWordSlots);
+  if (!span_.is_single()) subframe_powers_.resize(times_.size());
 }
 
 void RadioBlock::turn_to(const Random& random, double placement) {
@@ -70,12 +71,13 @@ void RadioBlock::turn_to(const Random& random, double placement) {
   if (times_.empty()) return;
   link_->propagation->process().follow<1>(
       random.fork(kFades), random.fork(kBlockErrors).fork(std::bit_cast<std::uint64_t>(start_ms_)),
-      times_, [powers = powers_.data()](std::uint32_t slot, const auto& power_of) {
-        powers[slot] = power_of(0);
-      });
+      times_,
+      [powers = (span_.is_single() ? powers_ : subframe_powers_).data()](
+          std::uint32_t slot, const auto& power_of) { powers[slot] = power_of(0); });
   const std::size_t subframes = span_.subframes();
   for (std::size_t slot = 0; slot < slots_ms_.size() && subframes > 1; ++slot)
-    powers_[slot] = std::ranges::min(std::span(powers_).subspan(slot * subframes, subframes));
+    powers_[slot] =
+        std::ranges::min(std::span(subframe_powers_).subspan(slot * subframes, subframes));
 }
 
 std::uint32_t RadioBlock::first_past(std::uint32_t begin, std::uint32_t end,
@@ -83,6 +85,15 @@ std::uint32_t RadioBlock::first_past(std::uint32_t begin, std::uint32_t end,
   return std::partition_point(slots_ms_.begin() + begin, slots_ms_.begin() + end,
                               [&](double ms) { return is_early(start_ms_ + ms); }) -
          slots_ms_.begin();
+}
+
+void RadioBlock::draw_across_spells(std::uint32_t slot, const auto& level_at,
+                                    SlotWords lost) const {
+  for (std::size_t at = 0; at < span_.subframes(); ++at) {
+    const double ms = start_ms_ + slots_ms_[slot] + (at == 0 ? 0 : span_.later_ms[at - 1]);
+    if (subframe_powers_[std::size_t{slot} * span_.subframes() + at] < level_at(ms))
+      set_slots(lost, slot, slot + 1);
+  }
 }
 
 void RadioBlock::draw(std::size_t mode, SlotWords lost) const {
@@ -112,13 +123,20 @@ void RadioBlock::draw(std::size_t mode, SlotWords lost) const {
   const auto spell_at = [&](double ms) {
     return static_cast<std::uint64_t>(ms * spells_per_ms + phase);
   };
+  const auto level_at = [&](double ms) {
+    Random spell = random_.fork(kSpells).fork(spell_at(ms));
+    return seat.level(SlowDrift::draw_step(spell));
+  };
   const auto slots = static_cast<std::uint32_t>(slots_ms_.size());
   for (std::uint32_t begin = 0; begin < slots;) {
     const std::uint64_t spell = spell_at(start_ms_ + slots_ms_[begin]);
-    const std::uint32_t end =
-        first_past(begin + 1, slots, [&](double ms) { return spell_at(ms) == spell; });
-    draw_spell(random_.fork(kSpells).fork(spell), begin, end);
-    begin = end;
+    const std::uint32_t end = first_past(
+        begin, slots, [&](double ms) { return spell_at(ms + span_.exposed_ms()) == spell; });
+    if (end > begin) {
+      draw_spell(random_.fork(kSpells).fork(spell), std::exchange(begin, end), end);
+    } else {
+      draw_across_spells(begin++, level_at, lost);
+    }
   }
 }
 

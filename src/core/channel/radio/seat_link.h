@@ -26,6 +26,8 @@ class RadioBlock {
   void draw(std::size_t mode, SlotWords lost) const;
 
  private:
+  // Of a packet that lies in several spells of the drift.
+  void draw_across_spells(std::uint32_t slot, const auto& level_at, SlotWords lost) const;
   // The first slot from `begin` up to `end` whose time in the run is not `is_early`.
   std::uint32_t first_past(std::uint32_t begin, std::uint32_t end, const auto& is_early) const;
 
@@ -33,9 +35,10 @@ class RadioBlock {
   double start_ms_;
   std::span<const double> slots_ms_;
   PacketSpan span_;
-  // Of each subframe, and the least in each slot. Both are empty unless the link follows the fading
+  // Of each subframe, and the least in each slot. All are empty unless the link follows the fading
   // process.
   std::vector<std::uint64_t> times_;
+  std::vector<float> subframe_powers_;
   std::vector<float> powers_;
   Random random_{Stream::kRadioLink, {}};
   double placement_ = 0;

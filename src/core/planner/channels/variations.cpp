@@ -88,7 +88,9 @@ BurstsInTime bursts_in_time(const LossModel& model, const FrameTiming& frame) {
   std::visit(OneOf{[&](const TimedBursts& bursts) { found.ms = bursts.burst_ms; },
                    [&](const GilbertElliott& chain) {
                      if (chain.r > 0)
-                       found.ms = (chain.step_ms > 0 ? chain.step_ms : frame.slot_ms()) / chain.r;
+                       found.ms = (chain.step_ms > 0 ? chain.step_ms
+                                                     : model.span.step_ms(frame.slot_ms())) /
+                                  chain.r;
                    },
                    [&](const TraceReplay& /*replay*/) { found.model.reset(); },
                    [&](const auto& counted) {

@@ -103,23 +103,12 @@ std::vector<NamedRadio> budgets_if_named(const Planner& planner, const Assessmen
     return slots;
   };
   std::vector<NamedRadio> named = radios_to_name(planner.memory().assumed());
-  if (named.empty()) return named;
-  std::optional<std::uint32_t> as_it_is;
-  in_parallel(1 + named.size(), threads_for(assessment.used_slots), [&](std::size_t index) {
-    if (index == named.size()) {
-      as_it_is = estimate([](LossModel& /*loss*/) {});
-    } else {
-      named[index].slots = estimate([&](LossModel& loss) { named[index].apply_to(loss); });
-    }
+  in_parallel(named.size(), threads_for(assessment.used_slots), [&](std::size_t index) {
+    std::optional<std::uint32_t>& slots = named[index].slots;
+    slots = estimate([&](LossModel& loss) { named[index].apply_to(loss); });
+    // The plan for all profiles serves each.
+    if (assessment.min_budget) slots = std::min(slots.value_or(~0U), *assessment.min_budget);
   });
-  // A full search saves about the same share on each.
-  const double factor =
-      as_it_is && assessment.min_budget ? 1.0 * *assessment.min_budget / *as_it_is : 1;
-  for (NamedRadio& each : named) {
-    if (each.slots)
-      each.slots = std::min<std::uint32_t>(std::lround(*each.slots * factor),
-                                           assessment.min_budget.value_or(~0U));
-  }
   return named;
 }
 

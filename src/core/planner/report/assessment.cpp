@@ -51,6 +51,15 @@ std::optional<AirRate> min_budget_rate(Planner::Memory& memory) {
       *best_bitrate(least, found.peak_slots(), memory.fixed_spread(), least.policy.budget)->run);
 }
 
+// A part that needs fewer slots than the run may fill them with larger packets.
+std::optional<AirRate> rate_of_part_in(std::uint32_t budget, Planner::Memory& memory) {
+  const Planner::Memory::Search& found = memory.search();
+  if (memory.given().modes.size() < 2 || found.min_slots() == budget) return std::nullopt;
+  const std::optional<CertifiedRun> plan =
+      best_bitrate(found.budgets.least(), found.peak_slots(), memory.fixed_spread(), budget);
+  return plan ? std::optional(air_rate(*plan->run)) : std::nullopt;
+}
+
 // All but the smallest budget without the margin.
 Assessment assess_plan(const Planner& planner, const Progress& progress) {
   Planner::Memory& memory = planner.memory();
@@ -97,7 +106,21 @@ Assessment assess_parts(const Planner& planner, const Progress& progress) {
     parts[index] = index == 0 ? assess_plan(planner, progress)
                               : assess_plan(*plans[index - 1].planner, no_progress);
   });
-  return over_all_parts(planner, parts);
+  Assessment whole = over_all_parts(planner, parts);
+  if (!whole.min_budget) return whole;
+  const std::vector<Planner::Memory*> memories = planner.memories();
+  in_parallel(parts.size(), threads_for(planner.given().budget), [&](std::size_t index) {
+    if (const auto rate =
+            rate_of_part_in(*whole.min_budget, memories[index]->on_leanest_bearers())) {
+      parts[index].min_budget_kbps = rate->kbps;
+      parts[index].wire_kbps = rate->wire_kbps;
+    }
+  });
+  for (const Assessment& part : parts) {
+    whole.min_budget_kbps = std::max(whole.min_budget_kbps, part.min_budget_kbps);
+    whole.wire_kbps = std::max(whole.wire_kbps, part.wire_kbps);
+  }
+  return whole;
 }
 
 // Nothing if there is no margin. Without it, a cap has other weights, and planned events settle

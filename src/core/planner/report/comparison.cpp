@@ -12,6 +12,8 @@
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/run/prices.h"
 #include "core/scenario/moves.h"
+#include "core/scenario/open_profile.h"
+#include "core/scenario/packet_choice.h"
 #include "core/scenario/source.h"
 
 namespace layercast::inline planner {
@@ -183,8 +185,12 @@ Comparison block_fec(const Contest& contest) {
 Comparison unicast(const Contest& contest) {
   const Scenario& scenario = contest.scenario;
   const std::vector<double> kbps = scenario.layer_kbps();
+  std::vector<Scenario> rates;
+  if (scenario.packet_choice && scenario.packet_choice->standard.has_one_mode)
+    rates = in_each_shape(contest.given);
+  std::ranges::for_each(rates, meet_neediest_profiles);
   const double served =
-      scenario.budget / std::max<double>(unicast_slots(contest.given), scenario.budget);
+      scenario.budget / std::max<double>(unicast_slots(contest.given, rates), scenario.budget);
   Comparison row{.name = "unicast"};
   for (const Group& group : scenario.groups) {
     if (group.target_layer == 0) continue;
@@ -192,7 +198,8 @@ Comparison unicast(const Contest& contest) {
                      mean_phones(scenario, group) / scenario.phones();
     row.worst_success = served < 1 ? 0.0 : 1.0;
   }
-  const double slots = unicast_slots(scenario);
+  for (Scenario& each : rates) each = as_assumed(std::move(each));
+  const double slots = unicast_slots(scenario, rates);
   if (!std::isfinite(slots)) return row;
   if (slots < ~0U) row.min_budget = static_cast<std::uint32_t>(std::max(std::ceil(slots), 1.0));
   const double each = slots / scenario.phones();

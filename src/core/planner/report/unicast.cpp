@@ -23,8 +23,8 @@ struct UnicastLink {
   double share = 0;
   std::uint32_t target_layer = 0;
   Ladder ladder;
-  // The share of packets that arrive whole, in each mode.
-  std::vector<double> arrivals;
+  // For each mode: a packet's bytes, and how many arrive whole in the time of a slot.
+  std::vector<std::pair<std::uint32_t, double>> modes;
 };
 
 // Each stands for a stretch of placements that is narrow, in its share and in a table's SINR.
@@ -50,16 +50,29 @@ std::vector<WeightedPhone> typical_phones(const Group& group) {
   return phones;
 }
 
-void add_links(const Scenario& scenario, std::size_t index, std::vector<UnicastLink>& links) {
+struct UnicastMode {
+  LossModel loss;
+  std::uint32_t packet_bytes = 0;
+  double packets_in_slot = 1;
+};
+
+void add_links(const Scenario& scenario, std::span<const Scenario> at_each_rate, std::size_t index,
+               std::vector<UnicastLink>& links) {
   const Group& group = scenario.groups[index];
-  std::vector<LossModel> channels;
-  while (channels.size() < std::max<std::size_t>(scenario.modes.size(), 1))
-    channels.push_back(in_mode(group.loss, channels.size()));
+  std::vector<UnicastMode> modes;
+  for (std::size_t mode = 0; mode < std::max<std::size_t>(scenario.modes.size(), 1); ++mode)
+    modes.push_back({in_mode(group.loss, mode), scenario.packet_bytes_in(mode)});
+  for (const Scenario& other : at_each_rate) {
+    modes.push_back({in_mode(other.groups[index].loss, 0), other.packet_bytes,
+                     other.carrier->slots_per_s / scenario.carrier->slots_per_s});
+  }
   for (const WeightedPhone& each : typical_phones(group)) {
     UnicastLink link{index, each.weight * group.coverage, group.target_layer,
                      scenario.ladder_of(group)};
-    for (const LossModel& loss : channels)
-      link.arrivals.push_back((1 - packet_loss(loss, each.phone.placement)) * (1 - loss.corrupt));
+    for (const auto& [loss, packet_bytes, packets_in_slot] : modes) {
+      const double whole = (1 - packet_loss(loss, each.phone.placement)) * (1 - loss.corrupt);
+      link.modes.emplace_back(packet_bytes, packets_in_slot * whole);
+    }
     links.push_back(std::move(link));
   }
 }
@@ -70,21 +83,20 @@ double slots_on(const UnicastLink& link, const Scenario& scenario, const LayerSi
                        (link.ladder.renditions ? 1 : 1 + scenario.video.layering_overhead);
   if (bytes == 0) return 0;
   double slots = std::numeric_limits<double>::infinity();
-  for (std::size_t mode = 0; mode < link.arrivals.size(); ++mode) {
-    const double packets = std::ceil(bytes / scenario.packet_bytes_in(mode));
-    if (link.arrivals[mode] > 0) slots = std::min(slots, packets / link.arrivals[mode]);
+  for (const auto& [packet_bytes, arrivals] : link.modes) {
+    if (arrivals > 0) slots = std::min(slots, std::ceil(bytes / packet_bytes) / arrivals);
   }
   return link.share * slots;
 }
 
 }  // namespace
 
-double unicast_slots(const Scenario& scenario) {
+double unicast_slots(const Scenario& scenario, std::span<const Scenario> at_each_rate) {
   constexpr double kRounding = 1e-9;
   std::vector<UnicastLink> links;
   const std::vector<Group>& groups = scenario.groups;
   for (std::size_t group = 0; group < groups.size(); ++group) {
-    if (groups[group].target_layer > 0) add_links(scenario, group, links);
+    if (groups[group].target_layer > 0) add_links(scenario, at_each_rate, group, links);
   }
   // For one phone of each group.
   std::map<LayerSizes, std::vector<double>> slots_by_sizes;

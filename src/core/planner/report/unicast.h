@@ -5,12 +5,15 @@
 // average. That mean is all that is counted, which flatters unicast where phones are few.
 #pragma once
 
+#include <span>
+
 #include "core/scenario/scenario.h"
 
 namespace layercast::inline planner {
 
 // For the segment that takes most. With `shed_peaks`, for all but the share 1 - `plan_for` of the
-// segments. Infinite if some phone hears nothing of what it wants.
-double unicast_slots(const Scenario& scenario);
+// segments. Infinite if some phone hears nothing of what it wants. `at_each_rate` has the same
+// scenario at each of Wi-Fi's rates, whose frames count by their air time.
+double unicast_slots(const Scenario& scenario, std::span<const Scenario> at_each_rate = {});
 
 }  // namespace layercast::inline planner

@@ -12,31 +12,62 @@ namespace layercast::inline planner {
 namespace {
 
 // Of the carrier, for the neediest segment of a run without events.
-double expected_share(Scenario part) {
+double expected_share(Scenario part, double plan_for) {
   part = as_assumed(std::move(part));
-
-  part.plan_for = default_plan_for(part.promise);
+  // Fitting a delay profile to every span would take longer than the plan.
+  for (Group& group : part.groups) {
+    if (group.loss.radio) group.loss.radio->fit_to({});
+  }
+  part.plan_for = plan_for;
   part.shed_peaks |= part.video.capped;
   const std::optional<std::uint32_t> slots = estimated_slots(part, {part.spread_ms});
   return slots ? *part.carrier_share(*slots) : HUGE_VAL;
 }
 
-}  // namespace
+struct Choice {
+  const Scenario* shaped;
+  double share;
+};
 
-Scenario with_best_packets(const Scenario& scenario) {
+Choice cheapest_of(std::span<const Scenario> shaped, double plan_for) {
   // Sturdier packets bear what nobody foresaw better, and are kinder to the upper layers.
   constexpr double kWorthwhile = 1.02;
-  if (!scenario.packet_choice || scenario.packet_choice->shapes.size() == 1) return scenario;
-  std::vector<Scenario> shaped = in_each_shape(scenario);
   std::vector<double> shares(shaped.size());
   in_parallel(shaped.size(), shaped.size(), [&](std::size_t index) {
-    shares[index] = expected_share(shaped[index]);
+    shares[index] = expected_share(shaped[index], plan_for);
     for (const StruckSegments& struck : struck_by_planned_events(shaped[index]))
-      shares[index] = std::max(shares[index], expected_share(under_events(shaped[index], struck)));
+      shares[index] =
+          std::max(shares[index], expected_share(under_events(shaped[index], struck), plan_for));
   });
   const double enough = kWorthwhile * std::ranges::min(shares);
   const auto first = std::ranges::find_if(shares, [&](double share) { return share <= enough; });
-  return std::move(shaped[first - shares.begin()]);
+  return {&shaped[first - shares.begin()], *first};
+}
+
+// At the usual margin, unless the user's then passes the carrier.
+Choice best_of(std::span<const Scenario> shaped) {
+  const double asked = shaped.front().plan_for;
+  const double usual = default_plan_for(shaped.front().promise);
+  const Choice choice = cheapest_of(shaped, usual);
+  if (asked <= usual) return choice;
+  const Choice as_asked = cheapest_of({choice.shaped, 1}, asked);
+  if (as_asked.share <= 1) return as_asked;
+  const Choice other = cheapest_of(shaped, asked);
+  return other.share < as_asked.share ? other : as_asked;
+}
+
+}  // namespace
+
+Scenario with_best_packets(const Scenario& scenario) {
+  if (!scenario.packet_choice || scenario.packet_choice->shapes.size() == 1) return scenario;
+  const std::vector<Scenario> shaped = in_each_shape(scenario);
+  // Those are Wi-Fi's slowest rates.
+  const auto roomy = std::ranges::find_if_not(shaped, lacks_room_for_budget);
+  if (roomy != shaped.begin() && roomy != shaped.end()) {
+    if (const Choice choice = best_of({roomy, shaped.end()}); choice.share <= 1)
+      return *choice.shaped;
+  }
+  return *best_of(shaped).shaped;
 }
 
 }  // namespace layercast::inline planner

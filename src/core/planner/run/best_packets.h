@@ -7,8 +7,9 @@
 
 namespace layercast::inline planner {
 
-// In the shape for which the tables expect the least air time, whatever `budget` and `plan_for`
-// are. So the smallest budgets, with a margin and without, hold when the user sets them.
+// In the shape for which the tables expect the least air time, whatever `plan_for` is, among
+// those with room for the `budget`. So the smallest budgets, with a margin and without, hold when
+// the user sets them. If that shape is expected to pass the carrier, all are asked again.
 Scenario with_best_packets(const Scenario& scenario);
 
 // As every command loads a scenario.

@@ -131,6 +131,18 @@ std::uint32_t budgets_to_check(const Policy& policy) {
   return causes == 3 ? 12 : causes == 2 ? 3 : 0;
 }
 
+// Under fading a certificate takes time in proportion to its slots, and to the rarity of what it
+// must rule out. That is not spent on budgets far beyond the carrier.
+std::uint32_t largest_worth_certifying(const Problem& problem) {
+  constexpr double kCarriers = 4;
+  constexpr double kSlotsOverRarity = 2e7;
+  const Scenario& scenario = problem.scenario();
+  const auto fades = [](const Group& group) { return profile_met(group.loss).has_value(); };
+  if (std::ranges::none_of(scenario.groups, fades)) return problem.largest_budget();
+  return problem.within_limits(
+      std::max(kCarriers * scenario.most_slots(), kSlotsOverRarity * (1 - scenario.plan_for)));
+}
+
 // The whole run's, from the estimate for the segment that leads, if one does.
 SmallestBudget led_by(const Policy& leader, const BudgetRequest& request) {
   if (!leader.only) return certified_budget(leader, 1, request);
@@ -264,7 +276,7 @@ SmallestBudget certified_budget(const Policy& policy, std::uint32_t least,
                                 const BudgetRequest& request) {
   // What fails with many times the tables' estimate fails for a reason that slots do not cure.
   constexpr std::uint32_t kMostTimesEstimate = 16;
-  const std::uint32_t most = std::min(policy.problem().largest_budget(),
+  const std::uint32_t most = std::min(largest_worth_certifying(policy.problem()),
                                       kMostTimesEstimate * std::max({policy.budget, least, 16U}));
   // Finer steps than a sample can tell apart would only try its luck.
   constexpr double kSlotsForMargin = 0.02;

@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <span>
 
-#include "core/planner/sampling/wide.h"
+#include "core/base/wide.h"
 
 namespace layercast::inline planner {
 

@@ -39,7 +39,6 @@ Scenario at_mean_sizes(Scenario scenario) {
     stream.files.clear();
   }
   video.hashes.clear();
-  scenario.coding.packets.clear();
   return scenario;
 }
 

@@ -7,7 +7,7 @@
 
 namespace layercast::inline planner {
 
-// With the uncut video's mean sizes in every segment, and the packets left to the planner.
+// With the uncut video's mean sizes in every segment.
 Scenario at_mean_sizes(Scenario scenario);
 
 // For the highest ladder: the mode in which the limit on a layer's packets ended it, if not the

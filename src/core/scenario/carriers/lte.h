@@ -10,6 +10,9 @@
 namespace layercast::inline scenario {
 
 inline constexpr std::uint32_t kLteFrameMs = 10;
+// TS 36.331 gives broadcast up to six subframes of a cell's frame (MBSFN-SubframeConfig), and from
+// Release 14 two more. The last two carry the cell's synchronisation.
+inline constexpr std::uint32_t kMostLteSubframes = 8;
 inline constexpr std::array<double, 5> kLteMhz{3, 5, 10, 15, 20};
 inline constexpr std::array<double, 8> k5gBroadcastMhz{3, 5, 6, 7, 8, 10, 15, 20};
 inline constexpr double kLteSpacingKhz = 15;

@@ -43,9 +43,10 @@ constexpr std::array<std::uint32_t, 93> kSmallBlockBits{
     1480, 1544, 1608, 1672, 1736, 1800, 1864, 1928, 2024, 2088, 2152, 2216, 2280, 2408, 2472, 2536,
     2600, 2664, 2728, 2792, 2856, 2976, 3104, 3240, 3368, 3496, 3624, 3752, 3824};
 
-// Of a slot's 14 symbols, two carry control and one pilots.
+// Of a slot's 14 symbols, two carry control and three pilots. A broadcast is scheduled by DCI
+// format 4_0, for which TS 38.214, 5.1.6.2 fixes those pilots, with no data beside them.
 constexpr std::uint32_t kSubcarriers = 12;
-constexpr std::uint32_t kDataElements = 11 * kSubcarriers;
+constexpr std::uint32_t kDataElements = 9 * kSubcarriers;
 
 std::uint32_t blocks_in(const Bandwidth& width, double spacing_khz) {
   return width.resource_blocks[spacing_khz == kNrSpacingKhz.front() ? 0 : 1];

@@ -46,6 +46,8 @@ struct Standard {
   double share = 1;
   // Unless that part is spread evenly: its whole subframes in each frame.
   std::optional<AirWindows> air;
+  // Whether the scenario gives that part as `share`, and not as `subframes`.
+  bool is_given_as_share = true;
   LinkHeaders link;
   // Each packet is one block, whose air time depends on the mode, and all layers have one mode.
   // Otherwise blocks are equally long, and a packet may span several.

@@ -31,8 +31,10 @@ PacketSpan read_span(const Setting& times) {
 
 // What a run keeps of a standard's packets.
 void read_stored_packets(const Setting& table, std::size_t modes, Carrier& carrier) {
-  table.allow_only({"slots_per_s", "mhz", "later_ms", "stated_budget", "chosen", "shorter"});
+  table.allow_only(
+      {"slots_per_s", "mhz", "later_ms", "slot_by_slot", "stated_budget", "chosen", "shorter"});
   carrier.span = read_span(table["later_ms"]);
+  carrier.span.is_met_at_start = !table["slot_by_slot"] || !table["slot_by_slot"].flag();
   if (const Setting list = table["shorter"]) {
     for (const Setting& item : list.list(kMaxPacketSlots)) {
       ShorterPackets packets{read_span(item["later_ms"])};

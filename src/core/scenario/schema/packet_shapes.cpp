@@ -74,7 +74,11 @@ class ShapeReader {
     std::iota(modes.begin(), modes.end(), 0);
     std::ranges::sort(modes, {},
                       [&](std::uint8_t mode) { return standard_.modes[mode].blocks_per_s; });
-    for (const std::uint8_t mode : modes) add(1, mode);
+    // The fastest must have room for a budget. A slower one may give all the slots that it has.
+    if (document_["budget"]) shape_of(1, modes.back(), /*takes_all_slots=*/false);
+    for (const std::uint8_t mode : modes) {
+      if (!add(1, mode) && document_["budget"]) add(1, mode, /*takes_all_slots=*/true);
+    }
   }
 
   // Each must carry a little more in a subframe than the one before, in the sturdiest mode.
@@ -91,9 +95,10 @@ class ShapeReader {
     if (shapes_.empty() && !refusal_) add(1, std::nullopt);  // For its refusal.
   }
 
-  bool add(std::uint32_t subframes, std::optional<std::uint8_t> only_mode) {
+  bool add(std::uint32_t subframes, std::optional<std::uint8_t> only_mode,
+           bool takes_all_slots = false) {
     try {
-      shapes_.push_back(shape_of(subframes, only_mode));
+      shapes_.push_back(shape_of(subframes, only_mode, takes_all_slots));
       return true;
     } catch (const BadSetting&) {
       // That of the shape with the most slots says most.
@@ -102,7 +107,8 @@ class ShapeReader {
     }
   }
 
-  PacketShape shape_of(std::uint32_t subframes, std::optional<std::uint8_t> only_mode) const {
+  PacketShape shape_of(std::uint32_t subframes, std::optional<std::uint8_t> only_mode,
+                       bool takes_all_slots) const {
     const Setting table = document_["carrier"];
     const StandardMode& timed = standard_.modes[only_mode.value_or(0)];
     const PacketSpan span = span_of(standard_, subframes);
@@ -125,7 +131,8 @@ class ShapeReader {
     }
     trial.packet_bytes = std::ranges::max(trial.modes, {}, &Mode::packet_bytes).packet_bytes;
     read_standard_thresholds(document_, table, trial);
-    read_budget(document_, trial);
+    if (takes_all_slots) trial.budget = trial.most_slots();
+    if (!takes_all_slots || trial.budget == 0) read_budget(document_, trial);
     return {*trial.carrier, trial.modes, only_mode, trial.budget};
   }
 
@@ -158,7 +165,8 @@ void open_packet_choice(const Setting& document, bool assumes_independent, Scena
     return std::ranges::any_of(coding.modes, is_other) ||
            std::reduce(coding.packets.begin(), coding.packets.end()) > shape.budget;
   });
-  if (choice.shapes.empty()) {
+  if (choice.shapes.empty() || (choice.has_budget && choice.standard.has_one_mode &&
+                                choice.shapes.back().budget < scenario.budget)) {
     document["coding"]["mode"].refuse(
         "an access point has one multicast rate, so give all layers one that has room for the "
         "budget and the packets");

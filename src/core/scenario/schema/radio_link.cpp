@@ -52,10 +52,13 @@ Antennas read_antennas(const Setting& table) {
   return antennas;
 }
 
-// A run stores no standard, and so says it in a key of its own.
+// Wherever each profile can be worked out. A run stores the one that its phones meet, and so says
+// it in a key of its own.
 bool is_profile_open(const Setting& fading, const Scenario& scenario) {
   if (fading["open_profile"]) return fading["open_profile"].flag();
-  return !fading["profile"] && scenario.carrier && scenario.carrier->is_standard;
+  return !fading["profile"] && std::ranges::all_of(scenario.modes, [](const Mode& mode) {
+    return mode.code_rate.has_value();
+  });
 }
 
 std::vector<double> read_code_rates(const Setting& fading, const Scenario& scenario) {
@@ -73,9 +76,10 @@ BandQuantiles read_quantiles(const Setting& rows, const Scenario& scenario) {
   if (!rows) return quantiles;
   for (const Setting& row : rows.list(1 + kMaxModes)) {
     const std::vector<Setting> items = row.list(kBandQuantiles);
-    std::ranges::transform(items, quantiles.emplace_back().begin(),
+    std::ranges::transform(items, std::back_inserter(quantiles.emplace_back()),
                            [](const Setting& db) { return db.number(kSinrDb); });
-    if (items.size() < kBandQuantiles || !std::ranges::is_sorted(quantiles.back()))
+    if ((items.size() != kBandQuantiles && items.size() != kBandQuantilesOfFormat6) ||
+        items.size() != quantiles.front().size() || !std::ranges::is_sorted(quantiles.back()))
       row.refuse("is damaged");
   }
   if (quantiles.size() != 1 + scenario.modes.size()) rows.refuse("must have a row for each mode");

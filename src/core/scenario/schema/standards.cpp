@@ -64,6 +64,7 @@ Standard read_lte_broadcast(const Setting& table) {
   Standard lte{.spacing_khz = kLteSpacingKhz,
                .share = subframes / kLteFrameMs,
                .air = AirWindows{kLteFrameMs, subframes},
+               .is_given_as_share = static_cast<bool>(table["share"]),
                .link = kLteHeaders};
   read_mhz(table, kLteMhz, "in LTE", lte);
   lte.band_mhz = lte_band_mhz(lte.mhz);

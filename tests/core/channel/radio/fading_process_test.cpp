@@ -111,8 +111,15 @@ TEST(FadingProcesses, CorrelatedAntennasGiveLessDiversity) {
   constexpr double kCorrelation = 0.7;
   constexpr double kMore = (1 + kCorrelation) / 2;
   constexpr double kLess = (1 - kCorrelation) / 2;
-  const std::vector<float> sample =
-      FadingProcess(Branches::of(2, 0, kCorrelation), kHz, kNoBlur).sample(400'000);
+  const FadingProcess process(Branches::of(2, 0, kCorrelation), kHz, kNoBlur);
+  std::vector<float> sample;
+  const Random random(Stream::kRadioLink, {400'000});
+  while (sample.size() < 400'000) {
+    const Random own = random.fork(sample.size());
+    process.follow<1>(
+        own, own.fork(0), std::array{TapeTime{0}},
+        [&](std::uint32_t /*slot*/, const auto& power_of) { sample.push_back(power_of(0)); });
+  }
   for (const double level : {0.1, 0.5, 2.0}) {
     const double share =
         1 - (kMore * std::exp(-level / kMore) - kLess * std::exp(-level / kLess)) / kCorrelation;

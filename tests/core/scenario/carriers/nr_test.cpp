@@ -38,20 +38,23 @@ TEST(NrMbs, ThresholdsAreWithinADecibelOfALinkSimulators) {
     std::uint32_t bits;
     double db;
   };
-  for (const auto& [mcs, bits, db] : {Known{4, 4096, 2.0},
-                                      {9, 8968, 5.6},
-                                      {14, 14856, 9.3},
-                                      {20, 22536, 14.0},
-                                      {27, 36896, 20.6}}) {
+  for (const auto& [mcs, bits, db] : {Known{4, 3368, 2.0},
+                                      {9, 7424, 5.6},
+                                      {14, 12040, 9.3},
+                                      {20, 18432, 14.0},
+                                      {27, 29704, 20.6}}) {
     EXPECT_EQ(8 * nr_mode(10, 15, mcs).block_bytes, bits);
     EXPECT_NEAR(nr_mode(10, 15, mcs).threshold_db(), db, 1) << mcs;
   }
 }
 
+// Q707. Two symbols carry control, and three the pilots of DCI format 4_0.
+TEST(NrMbs, ABroadcastHasNineSymbolsOfData) { EXPECT_EQ(nr_mode(20, 30, 9).block_bytes, 912); }
+
 TEST(NrMbs, AWiderSpacingHasShorterSlots) {
   EXPECT_EQ(nr_mode(10, 15, 9).blocks_per_s, 1000);
   EXPECT_EQ(nr_mode(100, 30, 9).blocks_per_s, 2000);
-  EXPECT_EQ(8 * nr_mode(100, 30, 9).block_bytes, 48168);
+  EXPECT_EQ(8 * nr_mode(100, 30, 9).block_bytes, 38936);
   EXPECT_DOUBLE_EQ(nr_band_mhz(100, 30), 98.28);
 }
 

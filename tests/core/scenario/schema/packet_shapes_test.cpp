@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+
 #include "core/channel/radio/propagation.h"
 #include "core/coding/header/sizes.h"
 #include "core/scenario/load_fixture.h"
@@ -125,7 +127,10 @@ TEST_F(PacketShapes, WifiHasOneRateAtATimeWithItsOwnLossesAndThreshold) {
   EXPECT_EQ(all[0].groups[0].loss.modes.at(0).extra.at(1), 0);
   EXPECT_EQ(all[1].groups[0].loss.modes.at(0).extra.at(1), 0.25);
   EXPECT_EQ(shapes(kWifi, {"coding.mode=24-mbps"}).front().budget, 784);
-  EXPECT_EQ(shapes(kWifi, {"budget=500"}).size(), 1);
+  const std::vector<Scenario> with_budget = shapes(kWifi, {"budget=500"});
+  EXPECT_TRUE(lacks_room_for_budget(with_budget.at(0)));
+  EXPECT_EQ(with_budget.at(0).budget, 230);
+  EXPECT_FALSE(lacks_room_for_budget(with_budget.at(1)));
 }
 
 TEST_F(PacketShapes, ATraceIsNotTakenForEveryMcs) {
@@ -167,6 +172,18 @@ TEST_F(PacketShapes, ARunStoresTheShapeAndMeetsTheSameLosses) {
   }
 }
 
+TEST_F(PacketShapes, ARunOfFormat6KeepsItsQuantilesAndMeetsDriftAtEachPacketsStart) {
+  const RunSettings settings{.scenario = spanning(3, {"group.all.fading.profile=tdl-b100"})};
+  nlohmann::json stored = nlohmann::json::parse(serialize(settings));
+  EXPECT_EQ(parse_run_settings(stored.dump()).scenario.groups[0].loss.span.exposed_ms(), 2);
+  stored["scenario"]["carrier"].erase("slot_by_slot");
+  nlohmann::json& rows = stored["scenario"]["group"][0]["fading"]["quantiles_db"];
+  for (nlohmann::json& row : rows) row.erase(row.begin(), row.end() - kBandQuantilesOfFormat6);
+  const RunSettings old = parse_run_settings(stored.dump());
+  EXPECT_EQ(old.scenario.groups[0].loss.span.exposed_ms(), 0);
+  EXPECT_EQ(nlohmann::json::parse(serialize(old)), stored);
+}
+
 TEST_F(PacketShapes, WhatCannotBeSentIsRefusedWithTheCause) {
   const std::vector<std::tuple<std::string, std::vector<std::string>, std::string>> refused{
       {kLte, {"carrier.packet_slots=0"}, "from 1 to 32"},
@@ -186,6 +203,7 @@ TEST_F(PacketShapes, WhatCannotBeSentIsRefusedWithTheCause) {
       {kWifi, {"carrier.rates=[6,6]"}, "repeats 6 Mbit/s"},
       {kWifi, {"carrier.packet_slots=2"}, "each packet is one frame"},
       {kWifi, {"budget=800"}, "the carrier's 784 slots"},
+      {kWifi, {"budget=500", "coding.mode=6-mbps"}, "room for the budget"},
       {kWifi, {"coding.mode=['6-mbps','24-mbps']"}, "one multicast rate"}};
   for (const auto& [text, settings, cause] : refused)
     EXPECT_THAT(refusal(text, settings), HasSubstr(cause));

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "core/base/bytes.h"
-#include "core/planner/sampling/wide.h"
+#include "core/base/wide.h"
 
 namespace layercast::inline planner {
 namespace {

@@ -113,12 +113,21 @@ SeatLosses::SeatLosses(const UsedSlots& slots, const PathMix& mix, std::uint8_t 
       seats_.push_back(
           {link, std::vector<float>(link.drifts() ? 2 * SlowDrift::kMostSteps + 1 : 1, -1)});
     const std::shared_ptr<const Propagation>& its = phone.loss->radio->propagation;
-    if (signals_.empty() || signals_.back().propagation != its)
-      signals_.push_back({its, its->process().times_of(0, phone.loss->span.subframes_ms(rows_ms))});
+    if (signals_.empty() || signals_.back().propagation != its) {
+      const PacketSpan& span = phone.loss->span;
+      std::vector<double> ms = span.subframes_ms(rows_ms);
+      std::vector<TapeTime> times = its->process().times_of(0, ms);
+      for (std::size_t at = 0; span.is_met_at_start && at < ms.size(); ++at)
+        ms[at] = rows_ms[at / span.subframes()];
+      signals_.push_back({its, std::move(times), std::move(ms), span.exposed_ms()});
+    }
     signals_.back().seats[word] = seats_.size() - 1;
   }
-  if (mix.rarity < 1 && slots.size() > 1 && seats_.front().link.drifts())
-    leaning_.emplace(seats_.front().link, slots_ms_.back() - slots_ms_.front(), mix.rarity);
+  if (mix.rarity < 1 && slots.size() > 1 && seats_.front().link.drifts()) {
+    leaning_.emplace(seats_.front().link,
+                     slots_ms_.back() + signals_.front().exposed_ms - slots_ms_.front(),
+                     mix.rarity);
+  }
 
   if (!mix.is_one_phone) return;
   const auto bits = [](double number) { return std::bit_cast<std::uint64_t>(number); };
@@ -129,6 +138,8 @@ SeatLosses::SeatLosses(const UsedSlots& slots, const PathMix& mix, std::uint8_t 
   for (const double ms : slots_ms_) name_ = name_->fork(bits(ms));
   for (const TapeTime time : signals_.front().times) name_ = name_->fork(time);
   for (const std::uint32_t slot : rows_) name_ = name_->fork(slot);
+  if (!link.drifts()) return;
+  for (const double ms : signals_.front().drift_ms) name_ = name_->fork(bits(ms));
 }
 
 void SeatLosses::draw_spells(const Signal& signal, std::uint32_t turn, Random random) {
@@ -141,24 +152,29 @@ void SeatLosses::draw_spells(const Signal& signal, std::uint32_t turn, Random ra
     if (!index) continue;
     Seat& seat = seats_[*index];
     if (!seat.link.drifts()) {
-      spells_.push_back({0, phone, seat.level_at(0)});
+      spells_.push_back({-HUGE_VAL, phone, seat.level_at(0)});
       continue;
     }
     double end_ms = slots_ms_.front() - random.uniform() * seat.link.spell_ms();
-    for (std::uint32_t begin = 0; begin < slots_ms_.size();) {
+    Spell spell{-HUGE_VAL, phone};
+    // `begin` is the first packet that the spells so far leave unfinished.
+    for (std::size_t begin = 0; begin < slots_ms_.size();) {
       end_ms += seat.link.spell_ms();
       if (end_ms <= slots_ms_[begin]) continue;
       int step = SlowDrift::draw_step(random);
       if (leaning_) step = leaning_->lower(step, lane, end_ms - slots_ms_.front());
-      spells_.push_back({begin, phone, seat.level_at(step)});
-      begin = end_ms > slots_ms_.back()
+      spell.before = std::exchange(spell.level, seat.level_at(step));
+      spells_.push_back(spell);
+      spell.from_ms = end_ms;
+      const double finished_ms = end_ms - signal.exposed_ms;
+      begin = finished_ms > slots_ms_.back()
                   ? slots_ms_.size()
-                  : std::ranges::lower_bound(slots_ms_, end_ms) - slots_ms_.begin();
+                  : std::ranges::lower_bound(slots_ms_, finished_ms) - slots_ms_.begin();
     }
   }
-  const auto is_first = [](const Spell& spell) { return spell.slot == 0; };
+  const auto is_first = [](const Spell& spell) { return spell.from_ms == -HUGE_VAL; };
   std::sort(std::partition(spells_.begin(), spells_.end(), is_first), spells_.end());
-  spells_.push_back({.slot = ~0U});
+  spells_.push_back({HUGE_VAL});
 }
 
 PathBatch SeatLosses::draw_rows(Random random) {
@@ -178,16 +194,18 @@ PathBatch SeatLosses::draw_rows(Random random) {
         const Spell* next = first;
         const std::uint32_t in_packet =
             signal.times.size() / std::max<std::size_t>(rows_.size(), 1);
-        const std::uint32_t* slot = rows_.data();
+        const double* const drift_ms = signal.drift_ms.data();
         Half* halves = nullptr;
         Lanes* row = heard;
         std::uint32_t next_packet = 0;
         const auto lose = [&](std::uint32_t subframe, const auto& power_of) {
+          const double ms = drift_ms[subframe];
+          for (; next->from_ms <= ms; ++next) levels[next->phone] = next->level;
           if (subframe == next_packet) {
-            for (; next->slot <= *slot; ++next) levels[next->phone] = next->level;
+            // A row may begin before the last one has ended.
+            for (; next[-1].from_ms > ms; --next) levels[next[-1].phone] = next[-1].before;
             halves = reinterpret_cast<Half*>(row++);
             next_packet += in_packet;
-            ++slot;
           }
 #pragma GCC unroll 1
           for (std::uint32_t half = 0; half < kHalves; ++half) {

@@ -37,17 +37,21 @@ class SeatLosses : public LossKind {
   // The words whose phones fade alike.
   struct Signal {
     std::shared_ptr<const Propagation> propagation;
+    // For each subframe of each row: its time on the tape, and when it meets the drift.
     std::vector<TapeTime> times;
+    std::vector<double> drift_ms;
+    double exposed_ms;
     std::array<std::optional<std::size_t>, kLaneWords> seats;
   };
 
-  // From this slot on, a lane has this level.
+  // From this time on, a lane has this level in place of the one before.
   struct Spell {
     auto operator<=>(const Spell&) const = default;
 
-    std::uint32_t slot = 0;
+    double from_ms = 0;
     std::uint32_t phone = 0;
     float level = 0;
+    float before = 0;
   };
 
   void draw_spells(const Signal& signal, std::uint32_t turn, Random random);

@@ -7,8 +7,8 @@
 #include <numeric>
 #include <utility>
 
+#include "core/base/wide.h"
 #include "core/planner/probability/chance.h"
-#include "core/planner/sampling/wide.h"
 
 namespace layercast::inline planner {
 namespace {

@@ -180,6 +180,28 @@ TEST(SeatPaths, HaveOneLawInAllSlotsInSomeAndOnAGrid) {
   }
 }
 
+// Q507. Each packet lies in three spells, and lasts beyond the start of the next.
+TEST(SeatPaths, MeetTheDriftOfEachSubframe) {
+  constexpr std::uint32_t kPackets = 16;
+  constexpr std::uint64_t kBatches = 40;
+  const LossModel model{.radio = link_with({0}, std::nullopt, {20, 0.1}), .span = {{100, 200}}};
+  for (const bool only_steers : {false, true}) {
+    PathMix mix = PathMix::leaning({&model}, 1);
+    mix.only_steers = only_steers;
+    PathSampler sampler(block_of(kPackets), mix, 0);
+    std::vector<double> heard(kPackets);
+    PathBatch batch;
+    for (std::uint64_t key = 0; key < kBatches; ++key) {
+      sampler.draw(key, batch);
+      for (std::uint32_t slot = 0; slot < kPackets; ++slot) {
+        for (const std::uint64_t word : batch.heard[slot].words)
+          heard[slot] += std::popcount(word) / (1.0 * kBatches * kLanes);
+      }
+    }
+    for (const double share : heard) EXPECT_NEAR(share, 0.125, 0.012);
+  }
+}
+
 TEST(SeatPaths, ThatAreKeptAreThoseOfTheirOwnSeatSlotsAndKey) {
   const auto heard = [](const LossModel& model, std::uint32_t packets, std::uint8_t mode,
                         std::uint64_t key, bool is_kept) {

@@ -5,7 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 
-namespace layercast::inline planner {
+namespace layercast::inline base {
 
 template <std::size_t Words>
 struct Width {
@@ -27,4 +27,4 @@ void in_widest_vectors(const auto& work) {
   work(Width<2>());
 }
 
-}  // namespace layercast::inline planner
+}  // namespace layercast::inline base
