@@ -115,8 +115,11 @@ def test_a_stream_that_is_idle_in_the_neediest_segment_gets_a_good_bearer():
             group("b", 1000, sinr_db=[28, 30], fading=fading, watches="replay"),
         ],
     )
-    free = layercast("plan", file)["min_budget"]
-    one = layercast("plan", file, "coding.mode=mcs-14")["min_budget"]
+    plan = layercast("plan", file)
+    # A shorter span may cost up to 2% more by design, and the bearers are what is compared.
+    span = f"carrier.packet_slots={plan['packet_slots']}"
+    free = plan["min_budget"]
+    one = layercast("plan", file, "coding.mode=mcs-14", span)["min_budget"]
     conclude(free <= one, f"{free} slots, and {one} in one mode")
 
 

@@ -18,7 +18,7 @@ using Draw = std::vector<Phasor<float>>;
 class Dithers {
  public:
   Dithers(double blur, double rarest) {
-    std::array<double, 2 * kSide> chances{};
+    std::array<double, std::size_t{2} * kSide> chances{};
     double all = 0;
     for (double steps = 0.5 - kSide; double& chance : chances) {
       all += chance = portable_exp(-steps * steps / (kStepsInOne * kStepsInOne));
