@@ -47,6 +47,7 @@ FOUND_AGAIN = {
     "Q515b": "Q515",
     "KA10b": "KA10",
     "KA10c": "KA10",
+    "KA10d": "KA10",
     "B6b": "B6",
     "O51b": "O51",
     "KA37b": "KA37",

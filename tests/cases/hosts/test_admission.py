@@ -125,15 +125,26 @@ def fitted_to_two_hosts(*more, spread_ms):
     return cluster.run("run", *options, *settings, *more, scenario=KESTREL).on_air()
 
 
-@fault_case("KA10", cores=3, alone=True)
-def test_a_brief_gap_in_a_cores_time_costs_nothing():
+def take_a_core_briefly(run):
     """Busy processes stand in for a hypervisor that takes the core away."""
-    run = fitted_to_two_hosts("--stand-ins=never", spread_ms=950)
     for opening in (1, 2):
         run.at(opening)
         keep_busy(0, processes=40, seconds=0.15)
     verdict = run.result()
     conclude(not harm(verdict), summary(verdict))
+
+
+@fault_case("KA10", cores=3, alone=True)
+def test_a_brief_gap_in_a_cores_time_costs_nothing():
+    take_a_core_briefly(fitted_to_two_hosts("--stand-ins=never", spread_ms=950))
+
+
+@fault_case("KA10d", cores=3, alone=True)
+def test_nor_does_it_with_the_default_stand_ins():
+    run = fitted_to_two_hosts(spread_ms=950)
+    if not json.loads((run.out / "run.json").read_text()).get("stand_ins"):
+        conclude(False, "hosts on cores of their own have no stand-ins")
+    take_a_core_briefly(run)
 
 
 @fault_case("V101", cores=3, alone=True)

@@ -157,7 +157,7 @@ TEST(StandIns, NeverExceedTheRoomAndComeToRestAfterAnyStorm) {
     SimulatedMatch match({.seed = seed % 40,
                           .hosts = 12,
                           .hosts_on_a_machine = 2,
-                          .load = 0.75,
+                          .load = is_noisy ? 0.75 : 0.8,
                           .length = 33s,
                           .noise = is_noisy ? 0.05 : 0.02,
                           .strays = 0});

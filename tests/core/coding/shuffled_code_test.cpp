@@ -290,24 +290,21 @@ using Rule = testing::TestWithParam<std::uint32_t>;
 
 TEST_P(Rule, KeepsTheProvenBoundWithinTheLaw) {
   const std::uint32_t sources = GetParam();
-  const double step = sources < 200 ? 1.5 : 2;
-  const std::uint32_t most = sources < 100 ? 200'000 : sources < 3000 ? 8 * sources : sources * 1.3;
+  const double step = sources < 200 ? 1.2 : sources < 1000 ? 1.4 : 2 + sources / 2500.0;
   int checked = 0;
-  for (std::uint32_t repairs = 1; sources + repairs <= most; repairs = repairs * step + 1) {
+  for (std::uint32_t repairs = 1; sources + repairs <= 200'000; repairs = repairs * step + 1) {
     std::vector<LayerAllocation> layers;
     for (const double waste : {0.002, 0.03, 0.5, kMostWaste}) {
       const LayerAllocation layer = layer_of(sources, sources + repairs, waste);
       if (layer.has_count_law() && (layers.empty() || layers.back() != layer))
         layers.push_back(layer);
     }
-    // The larger layers take turns.
-    if (sources >= 700 && !layers.empty()) layers = {layers[checked % layers.size()]};
     for (const LayerAllocation& layer : layers) {
       ++checked;
       EXPECT_LE(bound_over_law(layer), 1) << layer.packets << ", " << layer.failure_by_count(0);
     }
   }
-  EXPECT_GT(checked, 5);
+  EXPECT_GT(checked, sources < 27 ? 5 : 10);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sources, Rule,

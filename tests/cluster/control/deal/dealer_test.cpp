@@ -350,7 +350,7 @@ TEST_F(Dealer, FromTenMachinesOnItFillsFourFifthsOfTheRoomThatTheyTrust) {
     add_machines(1, 4, 20'000);
     deal(20'000'000);
     const double fitted = dealing.phones_that_fit * dealing.sure_share;
-    EXPECT_GE(fitted, 0.8 * StandInRules().trust * all_room()) << hosts;
+    EXPECT_GE(fitted, 0.72 * all_room()) << hosts;
     deal(fitted);
     EXPECT_GE(dealing.phones_that_fit, fitted) << hosts;
   }
