@@ -1,5 +1,6 @@
 #include "results/evidence/previews.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "results/outcomes/merge.h"
@@ -11,6 +12,19 @@ using Process = std::pair<std::uint32_t, IncarnationId>;
 
 // Previews have gaps between their numbers, so they do not share the id of a process's marks.
 IncarnationId id_of_previews(IncarnationId of) { return of + 1; }
+
+// The segments whose blocks may still have been on air when the run was stopped. With a head start,
+// phones have played slots that never went out.
+RangeSet cut_off_the_air(const Scenario& scenario, std::span<const Incarnation> records) {
+  const std::uint32_t on_air = 1 + divide_up(scenario.spread().ms, scenario.segment_ms);
+  RangeSet segments;
+  for (const Incarnation& record : records) {
+    if (record.host < kFirstTowerWriter || !record.mark || !record.mark->ended_before) continue;
+    const std::uint32_t end = *record.mark->ended_before;
+    segments.add({end - std::min(end, on_air), end});
+  }
+  return segments;
+}
 
 }  // namespace
 
@@ -41,9 +55,11 @@ Previews::Previews(const RunSettings& settings, std::span<const Incarnation> rec
       withdrawn[{record.host, record.mark->of}].add(record.mark->frozen);
     }
   }
+  const RangeSet cut_short = cut_off_the_air(settings.scenario, records);
   for (const Incarnation& record : records) {
     if (!record.mark || !record.mark->preview) continue;
     const Incarnation::Mark::Preview& preview = *record.mark->preview;
+    if (cut_short.contains(preview.segment)) continue;
     Batch batch{.run = record.run,
                 .host = record.host,
                 .incarnation = record.id,

@@ -26,7 +26,7 @@ Incarnation::Mark withdrawal_of_previews(IncarnationId of, Range segments);
 
 class Previews {
  public:
-  // It passes over those that do not fit the run.
+  // It passes over those that do not fit the run, and those of a block that a stop cut short.
   Previews(const RunSettings& settings, std::span<const Incarnation> records);
 
   // Adds those of the segment. Each is a report of its own, which competes with its process's

@@ -297,6 +297,18 @@ TEST_F(PreviewsTest, OneThatIsWithdrawnOrDoesNotFitSaysNothing) {
   }
 }
 
+TEST_F(PreviewsTest, NoneCompletesABlockThatAStopCutShort) {
+  preview = batch(1, 3);
+  std::erase_if(batches, [](const Batch& one) { return one.host == 1 && one.segment == 3; });
+  batch(0, 3).guests.clear();
+  run->store({seal(Incarnation{.run = kRun,
+                               .host = kFirstTowerWriter,
+                               .id = 99,
+                               .mark = Incarnation::Mark{.ended_before = 4}})});
+  EXPECT_EQ(causes().at("none"), 28);
+  EXPECT_EQ(json()["verdict"], "incomplete");
+}
+
 TEST_F(PreviewsTest, OneOfAnotherPlanBreaksTheRun) {
   preview.plans_heard = {12345};
   lose_the_home();
