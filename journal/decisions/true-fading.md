@@ -57,6 +57,22 @@ The branches stayed. Their levels now come from one estimator, which gives the l
 None of the other choices was built. The branches' memory is still matched to the band's mean power at 32 points, which stored runs need bit for bit.
 With a line of sight on a wide band, that can understate a block's variance under fast fading. By hand, the 1.5% cover it.
 
+Case Q515b judges generated links by a reference in `tests/cases/planning/radio_reference.py`. They cross 3 to 100 MHz, the three profiles, spans up to 8,
+2 to 200 Hz, drift and antennas, at a `plan_for` of 0.995. We had time for 52 that fit, with 20,000 blocks each. None failed more often than its bound, and the most
+was 0.47%. In 40, the budget had no room for one more source packet. In 4, it had room for 15 to 38% more.
+
+One link first seemed to fail 0.67%, on 100 MHz at MCS 28. The reference's own subbands were a tenth of the inverse delay spread apart, and with finer ones
+0.23% failed. So we had thought too well of coarse subbands, and the program's went from a sixteenth to a twentieth.
+
+These are single runs on a machine with far more work than cores. We did not time a phone, whose only new work is in the packets that straddle a spell of drift.
+
+| Example | Slots at 673c98f4 | Now | CPU seconds at 673c98f4 | Now |
+|---|---|---|---|---|
+| `lte-stadium.toml` | 180 | 180 | 3.8 | 6.7 |
+| `5g-broadcast.toml` | 200 | 204 | 1.9 | 2.8 |
+| `nr-mbs.toml`, with its [smaller blocks](../bugs/Q707-nr-pilots.md) | 87 | 105 | 1.3 | 1.9 |
+| `wifi.toml` | 286 | 287 | 3.0 | 2.6 |
+
 ## The planner
 
 Fading is one class behind [the interface](channel-interface.md), and gives only paths. We expected to need importance sampling. On paper each kind gained
