@@ -6,6 +6,7 @@
 
 #include "core/channel/radio/propagation.h"
 #include "core/scenario/layer_limit.h"
+#include "core/scenario/schema/schema.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -19,20 +20,26 @@ void for_each_channel(Scenario& scenario, const auto& change) {
   std::ranges::for_each(scenario.events, change_both);
 }
 
-void keep_only(std::uint8_t mode, Scenario& scenario) {
-  scenario.modes = {Mode(scenario.modes[mode])};
-  std::ranges::fill(scenario.coding.modes, 0);
+// `coding.modes` is the caller's to renumber.
+void keep_modes(const auto& stays, Scenario& scenario) {
+  const auto thin = [&](auto& by_mode) {
+    for (std::size_t mode = by_mode.size(); mode-- > 0;) {
+      if (!stays(mode)) by_mode.erase(by_mode.begin() + mode);
+    }
+  };
+  thin(scenario.modes);
+  std::vector<double> code_rates;
+  for (const Mode& mode : scenario.modes) code_rates.push_back(*mode.code_rate);
   const auto narrow = [&](std::shared_ptr<const Propagation>& its) {
     its = std::make_shared<const Propagation>(its->fading(), its->drift(), its->antennas(),
-                                              std::vector{*scenario.modes.front().code_rate},
-                                              BandQuantiles(), its->spacing_khz());
+                                              code_rates, BandQuantiles(), its->spacing_khz());
   };
   for_each_channel(scenario, [&](LossModel& model) {
-    const bool has_modes = !model.modes.empty();
-    model = in_mode(model, mode);
-    if (has_modes) model.modes = {{.extra = std::exchange(model.extra, {})}};
+    thin(model.modes);
+    if (has_trace_for_each_mode(model)) model.process = *model.modes.front().trace;
+    if (model.modes.size() == 1) model.modes.front().trace.reset();
     if (!model.radio) return;
-    model.radio->first_mode = 0;
+    thin(model.radio->thresholds_db);
     narrow(model.radio->propagation);
     std::ranges::for_each(model.radio->open_profiles, narrow);
   });
@@ -69,7 +76,10 @@ Scenario in_shape(Scenario scenario, const PacketShape& shape) {
   }
   scenario.events = choice.events;
   scenario.assumption = choice.assumption;
-  if (shape.only_mode) keep_only(*shape.only_mode, scenario);
+  const auto stays = [&](std::size_t mode) {
+    return mode == shape.only_mode.value_or(mode) && std::ranges::count(shape.too_small, mode) == 0;
+  };
+  if (shape.only_mode || !shape.too_small.empty()) keep_modes(stays, scenario);
   if (!shape.carrier.span.is_single()) span_traces(scenario);
   span_channels(scenario);
   if (choice.assumes_independent) assume_independent(scenario);
@@ -106,7 +116,14 @@ std::vector<Scenario> in_each_shape(const Scenario& scenario) {
   std::vector<Scenario> all;
   for (const PacketShape& shape : shapes) {
     Scenario shaped = in_shape(scenario, shape);
-    if (!all.empty() && !shape.only_mode) {
+    for (std::uint8_t& mode : shaped.coding.modes) {
+      mode = shape.only_mode
+                 ? 0
+                 : std::ranges::find(shaped.modes, scenario.modes[mode].name, &Mode::name) -
+                       shaped.modes.begin();
+    }
+    if (std::ranges::count(shaped.coding.modes, shaped.modes.size()) > 0) continue;
+    if (!all.empty() && !shape.only_mode && all.back().modes.size() == shaped.modes.size()) {
       shaped.carrier->shorter = all.back().carrier->shorter;
       ShorterPackets& last =
           shaped.carrier->shorter.emplace_back(ShorterPackets{all.back().carrier->span});

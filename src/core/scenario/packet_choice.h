@@ -20,6 +20,8 @@ struct PacketShape {
   // The one that is left of them, if not all are.
   std::optional<std::uint8_t> only_mode;
   std::uint32_t budget = 0;
+  // Those whose blocks the headers would fill, rising. They are left out.
+  std::vector<std::uint8_t> too_small;
 };
 
 struct PacketChoice {

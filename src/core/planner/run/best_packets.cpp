@@ -40,8 +40,14 @@ Choice cheapest_of(std::span<const Scenario> shaped, double plan_for) {
           std::max(shares[index], expected_share(under_events(shaped[index], struck), plan_for));
   });
   const double enough = kWorthwhile * std::ranges::min(shares);
-  const auto first = std::ranges::find_if(shares, [&](double share) { return share <= enough; });
-  return {&shaped[first - shares.begin()], *first};
+  // So are those that leave out fewer modes.
+  std::optional<Choice> best;
+  for (std::size_t index = 0; index < shaped.size(); ++index) {
+    if (shares[index] <= enough &&
+        (!best || shaped[index].modes.size() > best->shaped->modes.size()))
+      best = {&shaped[index], shares[index]};
+  }
+  return *best;
 }
 
 // At the usual margin, unless the user's then passes the carrier.

@@ -84,13 +84,17 @@ class ShapeReader {
   // Each must carry a little more in a subframe than the one before, in the sturdiest mode.
   void add_usual_spans() {
     constexpr double kWorthwhile = 1.02;
-    const StandardMode sturdiest =
-        std::ranges::min(standard_.modes, {}, &StandardMode::block_bytes);
+    const auto [sturdiest, fastest] =
+        std::ranges::minmax(standard_.modes, {}, &StandardMode::block_bytes);
     double best = 0;
     for (const std::uint32_t subframes : kUsualSpans) {
       if (!is_within_limit(subframes) || (!shapes_.empty() && counts_packets(document_))) break;
       const double in_subframe = 1.0 * payload(sturdiest, subframes) / subframes;
-      if (in_subframe > kWorthwhile * best && add(subframes, std::nullopt)) best = in_subframe;
+      // Until the sturdiest has room, each span may serve the others.
+      const bool serves_others =
+          best == 0 && payload(fastest, subframes) > 0 && !counts_packets(document_);
+      const bool is_new = in_subframe > kWorthwhile * best || serves_others;
+      if (is_new && add(subframes, std::nullopt)) best = in_subframe;
     }
     if (shapes_.empty() && !refusal_) add(1, std::nullopt);  // For its refusal.
   }
@@ -119,21 +123,24 @@ class ShapeReader {
                      .band_mhz = standard_.band_mhz,
                      .span = span,
                      .chosen = only_mode ? "coding.mode=" + timed.name : setting_for(span)};
+    std::vector<std::uint8_t> too_small;
     for (const StandardMode& mode : standard_.modes) {
       const std::uint32_t bytes = std::min(payload(mode, subframes), kMaxPacketBytes);
-      if (bytes == 0) {
+      if (bytes == 0) too_small.push_back(trial.modes.size());
+      if (too_small.size() == standard_.modes.size()) {
         table[only_mode ? "rates" : "mcs"].refuse(
             "in " + mode.name + ", the headers leave no room for video in " +
             counted(subframes, "block") + " of " + counted(mode.block_bytes, "byte"));
       }
+      // The scenario is read with all its modes.
       trial.modes.push_back(
-          {.name = mode.name, .packet_bytes = bytes, .code_rate = mode.code_rate()});
+          {.name = mode.name, .packet_bytes = std::max(bytes, 1U), .code_rate = mode.code_rate()});
     }
     trial.packet_bytes = std::ranges::max(trial.modes, {}, &Mode::packet_bytes).packet_bytes;
     read_standard_thresholds(document_, table, trial);
     if (takes_all_slots) trial.budget = trial.most_slots();
     if (!takes_all_slots || trial.budget == 0) read_budget(document_, trial);
-    return {*trial.carrier, trial.modes, only_mode, trial.budget};
+    return {*trial.carrier, trial.modes, only_mode, trial.budget, too_small};
   }
 
   const Setting& document_;
@@ -161,10 +168,15 @@ void open_packet_choice(const Setting& document, bool assumes_independent, Scena
                       .assumes_independent = assumes_independent};
   const Coding& coding = scenario.coding;
   std::erase_if(choice.shapes, [&](const PacketShape& shape) {
-    const auto is_other = [&](std::uint8_t mode) { return mode != shape.only_mode.value_or(mode); };
+    const auto is_other = [&](std::uint8_t mode) {
+      return mode != shape.only_mode.value_or(mode) ||
+             std::ranges::count(shape.too_small, mode) > 0;
+    };
     return std::ranges::any_of(coding.modes, is_other) ||
            std::reduce(coding.packets.begin(), coding.packets.end()) > shape.budget;
   });
+  if (choice.shapes.empty() && !choice.standard.has_one_mode)
+    document["coding"]["mode"].refuse("the headers leave it no room for video in so few blocks");
   if (choice.shapes.empty() || (choice.has_budget && choice.standard.has_one_mode &&
                                 choice.shapes.back().budget < scenario.budget)) {
     document["coding"]["mode"].refuse(

@@ -93,6 +93,26 @@ TEST_F(PacketShapes, TheSmallestBlocksGetRoomForVideo) {
   EXPECT_GE(all.back(), 16);
 }
 
+TEST_F(PacketShapes, AModeWithNoRoomIsLeftOutOfThatSpan) {
+  std::vector<std::string> settings{"carrier.mhz=3", "carrier.mcs=[0,14,20]", "coding.mode=mcs-20",
+                                    "group.all.mode_loss={mcs-20=0.25}"};
+  const RunSettings run{.scenario = shapes(kLte, settings).front()};
+  const Scenario stored = parse_run_settings(serialize(run)).scenario;
+  EXPECT_EQ(stored.packet_slots(), 1);
+  ASSERT_EQ(stored.modes.size(), 2);
+  EXPECT_THAT(stored.coding.modes, ElementsAre(1, 1));
+  EXPECT_EQ(stored.groups[0].loss.modes.at(1).extra.at(1), 0.25);
+  EXPECT_EQ(stored.groups[0].loss.radio->thresholds_db.at(1), stored.modes[1].sinr_db);
+  const Scenario longest = in_each_shape(run.scenario).back();
+  EXPECT_THAT(longest.coding.modes, ElementsAre(2, 2));
+  EXPECT_NO_THROW(parse_run_settings(serialize({.scenario = longest})));
+
+  settings.emplace_back("coding.mode=mcs-0");
+  EXPECT_EQ(spans(settings).front(), 3);
+  settings.emplace_back("carrier.packet_slots=1");
+  EXPECT_THAT(refusal(kLte, settings), HasSubstr("coding.mode"));
+}
+
 TEST_F(PacketShapes, AScenarioThatCountsPacketsKeepsThoseOfOneSubframe) {
   EXPECT_THAT(spans(), ElementsAre(1, 2, 3, 6));
   EXPECT_THAT(spans({"coding.packets=[70,30]", "coding.mode=mcs-4"}), ElementsAre(1));
@@ -191,7 +211,7 @@ TEST_F(PacketShapes, WhatCannotBeSentIsRefusedWithTheCause) {
       {kLte, {"carrier.packet_slots=3", "budget=2"}, "a packet takes 3"},
       {kLte, {"carrier.packet_slots=3", "coding.packets=[150,60]"}, "takes 630 slots"},
       {kLte, {"carrier.packet_slots=1", "carrier.mhz=3", "carrier.mcs=0"}, "no room for video"},
-      {kLte, {"overhead_bytes=16000"}, "no room for video"},
+      {kLte, {"overhead_bytes=16000", "carrier.mcs=4"}, "no room for video"},
       {kLte, {"carrier.share=0.25"}, "whole subframes"},
       {kLte, {"carrier.share=0.2", "carrier.subframes=2"}, "conflicts with"},
       {k5g, {"carrier.spacing_khz=0.37"}, "1.25, 2.5, 7.5 or 15"},
