@@ -24,7 +24,7 @@ raises one layer's grade at a time, where that saves most terms for the room tha
 | Room | How much | Why |
 |---|---|---|
 | A promise | What its certificate leaves, but at most half its failure and a fiftieth of its limit | A segment with room should not come to fail as often as the peak |
-| The bitrate | 0.41% by the tables, and 0.46% as measured, against dense rows | The manual says 0.5%, where it said 0.25%. Both figures go by the law, which overstates the cost. |
+| The bitrate | 0.41% by the tables, and 0.46% as measured, against dense rows | That was for a limit of 0.5%, which [weakened a promise](../checks/loosened-tests.md). The limit is 0.25% again, so both are halved, and the figures on this page are the old ones. Both figures go by the law, which overstates the cost. |
 
 If that fails, the planner gets a certificate for the sturdiest grade, for which it may move packets, and tries again from there with ever less of the room. Each cover has grades of its own. A smaller segment
 takes the lightest rows that waste no more than its cover's, so the cover's certificate holds for it. A run that sheds peaks has one grade for each layer.

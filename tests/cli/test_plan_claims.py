@@ -105,7 +105,7 @@ def test_no_packet_goes_to_a_margin_that_the_certificate_does_not_need(layercast
     plan = layercast.json("plan", EXAMPLES / "tight-cell.toml", *dense)
     assert plan["mean_kbps"] > 3316
     shuffled = layercast.json("plan", EXAMPLES / "tight-cell.toml", *dense[:2], *OWN_FRAME)
-    assert shuffled["mean_kbps"] > max(3305, 0.995 * plan["mean_kbps"])
+    assert shuffled["mean_kbps"] > max(3311, 0.9975 * plan["mean_kbps"])
     assert all(group["worst_success"] >= 0.995 for group in plan["groups"] + shuffled["groups"])
 
 

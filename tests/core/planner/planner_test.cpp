@@ -81,12 +81,12 @@ TEST(Planner, ItsArithmeticIsPinned) {
   EXPECT_EQ(plan.predicted[0], 0x1.ff23778506e59p-1) << std::hexfloat << plan.predicted[0];
 }
 
-TEST(Planner, FasterCodesCostNoBudgetAndHalfAPercentOfBitrateAtMost) {
+TEST(Planner, FasterCodesCostNoBudgetAndAQuarterPercentOfBitrateAtMost) {
   for (const auto& [name, times_less_work] : {std::pair{"kestrel-arena", 40}, {"tight-cell", 8}}) {
     const Assessment chosen = assess(Planner(example(name)));
     const Assessment dense = assess(Planner(example(name, {"coding.scheme=systematic"})));
     EXPECT_EQ(chosen.min_budget, dense.min_budget);
-    EXPECT_GE(chosen.mean_kbps, 0.995 * dense.mean_kbps);
+    EXPECT_GE(chosen.mean_kbps, 0.9975 * dense.mean_kbps);
     EXPECT_LT(work_of(chosen) * times_less_work, work_of(dense));
   }
 }

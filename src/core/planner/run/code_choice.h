@@ -12,7 +12,7 @@
 namespace layercast::inline planner {
 
 // The share of the mean bitrate that cheaper decoding may cost.
-inline constexpr double kCodeTolerance = 0.005;
+inline constexpr double kCodeTolerance = 0.0025;
 // The same for a shorter spread.
 inline constexpr double kBitrateTolerance = 0.0025;
 // What may be measured of that, since a measurement has an error too.

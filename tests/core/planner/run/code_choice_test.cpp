@@ -24,7 +24,7 @@ TEST(CodeChoice, FindsCheapRowsAtEveryBudgetFromTheSmallestUp) {
     const Assessment cheap = assess(Planner(scenario));
     ASSERT_TRUE(cheap.feasible) << scenario.budget;
     EXPECT_LT(work_of(cheap), work_of(plain) / 3) << scenario.budget;
-    EXPECT_GT(cheap.mean_kbps, (1 - kCodeTolerance) * plain.mean_kbps) << scenario.budget;
+    EXPECT_GT(cheap.mean_kbps, 0.9975 * plain.mean_kbps) << scenario.budget;
   }
 }
 
@@ -35,8 +35,7 @@ TEST(CodeChoice, CostsNoMoreBitrateWhereSizesVary) {
     scenario.video.streams[0].variation = variation;
     Scenario dense = scenario;
     dense.coding.scheme = Scheme::kSystematic;
-    EXPECT_GT(assess(Planner(scenario)).mean_kbps,
-              (1 - kCodeTolerance) * assess(Planner(dense)).mean_kbps)
+    EXPECT_GT(assess(Planner(scenario)).mean_kbps, 0.9975 * assess(Planner(dense)).mean_kbps)
         << scenario.budget;
   }
 }
