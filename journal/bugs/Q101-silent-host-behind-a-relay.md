@@ -13,7 +13,7 @@ The verdict waits for a silent host that is on the towers' last roll, 5.5 s afte
 
 ## Fix
 
-After its last batch, a relay names its children to the collectors until the last roll is over, as a host with no phones always did.
+From the last deadline on, a relay names its children to the collectors until the last roll is over, as a host with no phones always did.
 
 ## Cost
 

@@ -270,14 +270,15 @@ class Host final : public Role {
            heard().anybody() > hopeful_at_ + kLead / 2;
   }
 
-  // It has no batch to name them in. After its last, the towers' last roll still needs them.
+  // It has no batch to name them in. After the run, the towers' last roll still needs them.
   bool names_its_children() const {
     if (only_relays_) return true;
     if (!run_ || !run_->is_over() || !feed_.clock()) return false;
     const Instant now = BootClock::now();
     const Scenario& scenario = run_->settings().scenario;
     const Instant end = origin(now) + scenario.deadline_of(scenario.segments - 1);
-    return now < end + kLastRoll + kLead && !children_.between(now - kLead, now).empty();
+    return end < now && now < end + kLastRoll + kLead &&
+           !children_.between(now - kLead, now).empty();
   }
 
   void tend_the_roll() {
