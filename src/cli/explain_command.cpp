@@ -284,6 +284,8 @@ class ExplainCommand : public Command {
     const Timeline timeline = scenario.timeline();
     fmt::print("Phone {} of {}, segment {}. Its target is {} {}, and its mean loss {}.\n\n", phone_,
                group.name, segment_, video.noun(), group.target_layer, percent(replayed.mean_loss));
+    if (placement(scenario.seed, phone_) >= group.coverage)
+      fmt::print("Its seat is outside the group's coverage, so no verdict counts its misses.\n");
     fmt::print("{}", cut_text(scenario, segment_));
     if (video.streams.size() > 1) fmt::print("It watches {}.\n", video.streams[group.stream].name);
     if (timeline.span_slots() > timeline.slots()) {

@@ -125,6 +125,11 @@ class Browser:
         x, y = self.driver.execute_async_script(SCROLL_TO, selector)
         self.command("Input.dispatchMouseEvent", type="mouseMoved", x=x, y=y)
 
+    def press(self, key: str) -> None:
+        code = {"Tab": 9, "Enter": 13, " ": 32}[key]
+        for kind in "keyDown", "keyUp":
+            self.command("Input.dispatchKeyEvent", type=kind, key=key, windowsVirtualKeyCode=code)
+
     def choose(self, menu: str, choice: str) -> None:
         path = f'//select[@name="{menu}"]//option[.="{choice}"]'
         self.driver.find_element("xpath", path).click()

@@ -103,3 +103,11 @@ def test_a_segment_without_a_plan_still_shows_its_record(layercast: Program, run
     assert told.keys() == whole.keys()
     assert (told["recorded"], told["layer"]) == (whole["recorded"], None)
     assert "Recorded: layer 1" in layercast(*explain).stdout
+
+
+def test_it_says_that_a_phone_is_outside_coverage(layercast: Program, tmp_path: Path) -> None:
+    scenario, run = write_scenario(tmp_path), tmp_path / "run"
+    verdict = layercast.json("simulate", scenario, "--set=group.far.coverage=0.8", "--out", run)
+    said = [layercast("explain", run, "--segment=0", "--phone", n).stdout for n in range(60, 100)]
+    outside = sum("outside the group's coverage" in text for text in said)
+    assert outside == verdict["groups"][1]["outside_coverage"]["phones"] > 0

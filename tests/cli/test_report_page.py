@@ -495,9 +495,10 @@ def test_a_rehearsal_says_how_far_it_rests_on_absences(reader: Reader, browser: 
 
     report["needs_excuses"] = True
     for group, share in zip(report["groups"], (0.9975, 0.9925)):
-        group["replayed_share"] = share
+        group.update(replayed_share=share, share_of_scheduled=share - 0.08)
     browser.run("showReport(arguments[0])", report)
     browser.assert_sound()
+    assert "counted as misses: the lowest share is then 91.25%" in browser.text("header")
     assert "With those replayed, the lowest share is 99.25%" in browser.text("header")
     assert "With replays" in browser.texts("th") and "99.75%" in browser.texts("td")
 
@@ -522,6 +523,19 @@ def test_the_page_says_who_stood_in_for_whom(reader: Reader, browser: Browser) -
 
     browser.run("showReport(arguments[0])", report | {"live": True, "segments_judged": 9})
     assert "Now standing in: host-1, for host-4." in browser.text("header")
+
+
+def test_the_live_page_says_what_it_waits_for_after_the_last_segment(
+    reader: Reader, browser: Browser
+) -> None:
+    reader.simulated(SMALL_CELL)
+    pairs = [{"host": "host-1", "for": "host-2", "segments": [[2, 6]], "outcomes": 200}]
+    live = {"simulated": False, "live": True, "stood_in": 200, "stand_ins": pairs}
+    browser.run("showReport(arguments[0])", browser.data() | live | {"segments_judged": 6})
+    header = browser.text("header")
+    assert browser.texts(".badge") == ["awaiting reports"] and "on air" not in browser.driver.title
+    assert "has ended, and the run waits for the last reports of host-2" in header
+    assert "Now standing in" not in header
 
 
 def test_a_run_with_no_log_does_not_count_its_restarts(

@@ -238,3 +238,62 @@ def test_a_hidden_series_frees_the_axis_and_a_refresh_keeps_all_choices(
     assert browser.text("section") == shown
     browser.driver.find_element("xpath", "//button[.='Show all series']").click()
     assert highest_mark() == before
+
+
+def entry(browser: Browser, name: str) -> Any:
+    """In the first plot."""
+    return browser.driver.find_element("xpath", f"//section[1]//*[@role='button'][.='{name}']")
+
+
+def test_a_name_hides_just_its_own_series_by_pointer_or_by_key(
+    grid: tuple[Path, Any], browser: Browser
+) -> None:
+    browser.open(grid[0])
+    browser.choose("Plot", "Share on target")
+    entry(browser, "far, coding.scheme = plain").click()
+    assert len(browser.texts(SERIES)) == 3
+
+    browser.run("arguments[0].focus()", entry(browser, "far, coding.scheme = plain"))
+    for key, series in ("Enter", 4), ("Tab", 4), (" ", 3):
+        browser.press(key)
+        assert len(browser.texts(SERIES)) == series
+    assert entry(browser, "far, coding.scheme = plain").get_attribute("aria-pressed") == "true"
+
+
+def test_a_hidden_setting_leaves_all_plots_and_a_figure_names_the_one_that_is_left(
+    grid: tuple[Path, Any], browser: Browser, tmp_path: Path
+) -> None:
+    browser.open(grid[0])
+    browser.choose("Plot", "Smallest budget")
+    entry(browser, "coding.scheme = plain").click()
+    picture = ElementTree.parse(browser.download("Save SVG", tmp_path / "saved"))
+    assert "coding.scheme = systematic" in set(picture.getroot().itertext())
+    browser.choose("Plot", "Share on target")
+    assert len(browser.texts(SERIES)) == 2
+
+
+def test_too_few_packets_are_not_called_too_small_a_budget(
+    layercast: Program, browser: Browser, tmp_path: Path
+) -> None:
+    varied = "--vary", "coding.packets=[10,30],[35,50]"
+    found = layercast.json("sweep", write_scenario(tmp_path), *varied, "--out", tmp_path)
+    assert [point["feasible"] for point in found["points"]] == [False, True]
+    browser.open(tmp_path / "sweep.html")
+    assert "Too few packets" in browser.text("section")
+    assert "Budget too small" not in browser.text("main")
+    assert [row[1] for row in browser.rows("Points")] == ["yes, but too few packets", "yes"]
+
+
+def test_a_rival_that_breaks_the_promise_is_not_feasible(
+    layercast: Program, browser: Browser, tmp_path: Path
+) -> None:
+    scenario = write_scenario(tmp_path, SMALL_CELL + "burst_ms = 100\n")
+    varied = "--vary", "budget=90,95", "--compare"
+    found = layercast.json("sweep", scenario, *varied, "--out", tmp_path)
+    rival = next(one for one in found["points"][0]["compare"] if one["name"] == "independent-loss")
+    assert rival["min_budget"] <= 90 and rival["worst_success"] < 0.99
+    browser.open(tmp_path / "sweep.html")
+    browser.choose("Plot", "Rivals' worst phone")
+    with browser.download("Save CSV", tmp_path / "csv").open() as file:
+        short = [row for row in csv.DictReader(file) if float(row["worst_success"] or 1) < 0.99]
+    assert {row["feasible"] for row in short} == {"false"}

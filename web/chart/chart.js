@@ -60,6 +60,8 @@ function drawCharts() {
   frames.forEach((frame, index) => {
     if (frame.firstElementChild?.getAttribute("width") === `${widths[index]}`) return;
     frame.replaceChildren(drawings.get(frame)?.(widths[index]) ?? "");
+    // A screen reader offers nothing that is inside a picture.
+    if (frame.querySelector("[role=button]")) frame.setAttribute("role", "group");
   });
 }
 

@@ -109,15 +109,29 @@ function seriesEntry({ label, style, line }) {
   return { label, sample: shape("g", {}, stroke, symbol) };
 }
 
+/** @param {SVGElement} item @param {boolean} isPressed @param {() => void} press */
+function makeSwitch(item, isPressed, press) {
+  item.classList.add("toggles");
+  item.setAttribute("role", "button");
+  item.setAttribute("tabindex", "0");
+  item.setAttribute("aria-pressed", `${isPressed}`);
+  item.addEventListener("keydown", (event) => {
+    if (event.key !== "Enter" && event.key !== " ") return;
+    event.preventDefault();
+    press();
+  });
+}
+
 /**
- * Pointing at a legend's entry fades the other series. `cross` says what a crossed dot means.
+ * Pointing at a legend's entry fades the other series. `cross` says what a crossed dot means. A
+ * single series has no entry, unless the plot `namesOne`.
  * @param {{x: Axis, y: Axis, series: Series[], limit?: {value: number, label: string},
- *          cross?: string, height: number}} plot
+ *          cross?: string, namesOne?: boolean, height: number}} plot
  * @returns {Drawing}
  */
-function lineDrawing({ series: all, limit, cross = "", ...layout }) {
+function lineDrawing({ series: all, limit, cross = "", namesOne = false, ...layout }) {
   const series = all.filter(({ hidden }) => !hidden);
-  const listed = all.length > 1 && all.length <= MOST_IN_LEGEND ? all : [];
+  const listed = (all.length > 1 || namesOne) && all.length <= MOST_IN_LEGEND ? all : [];
   return (width) => {
     const area = plotArea(width, layout);
     const groups = series.map((one, index) =>
@@ -130,8 +144,7 @@ function lineDrawing({ series: all, limit, cross = "", ...layout }) {
     listed.forEach((one, index) => {
       const item = key.items[index];
       const singleOut = () => single(series.indexOf(one));
-      item.classList.toggle("struck", one.hidden === true);
-      item.classList.toggle("toggles", one.toggle !== undefined);
+      if (one.toggle) makeSwitch(item, !one.hidden, one.toggle);
       item.addEventListener("pointerenter", singleOut);
       item.addEventListener("click", one.toggle ?? singleOut);
       item.addEventListener("pointerleave", () => single(-1));

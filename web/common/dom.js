@@ -114,7 +114,9 @@ function show(...contents) {
   drawCharts();
   scrollTo(scrollX, scrolled);
   const [toFocus, toExplain] = [focused(), pointed()];
-  if (toFocus instanceof HTMLElement) toFocus.focus({ preventScroll: true });
+  if (toFocus instanceof HTMLElement || toFocus instanceof SVGElement) {
+    toFocus.focus({ preventScroll: true });
+  }
   hideTooltip();
   if (tip && toExplain) showTooltip(toExplain, tip.x, tip.y);
 }

@@ -62,6 +62,16 @@ function runLength({ segments, segments_cut_short: lacking, segment_ms }) {
 }
 
 /** @param {RunReport} report */
+function isOnAir({ live, segments_judged: judged, segments }) {
+  return live && judged !== segments;
+}
+
+/** @param {RunReport} report */
+function stateOf(report) {
+  return isOnAir(report) ? "on air" : report.live ? "awaiting reports" : report.verdict;
+}
+
+/** @param {RunReport} report */
 function headline(report) {
   const all = report.groups.length;
   const short = report.groups.filter((group) => isSurelyShort(report, group)).length;
@@ -70,8 +80,13 @@ function headline(report) {
   const shortfall =
     `${who} fell short, with the promised video quality less than ${promise} of the time.`;
   if (report.live) {
-    return `No verdict yet: ${commas(report.segments_judged)} of ` +
-      `${counted(report.segments, "segment")} are in.${short > 0 ? ` So far: ${shortfall}` : ""}`;
+    const awaited = [...(report.silent_hosts ?? []).map(({ name }) => name),
+      ...latestStandIns(report).map((pair) => pair.for)];
+    const progress = isOnAir(report)
+      ? `${commas(report.segments_judged)} of ${counted(report.segments, "segment")} are in`
+      : "the broadcast has ended, and the run waits for the last reports of " +
+        (listed([...new Set(awaited)], MOST_NAMED).join("") || "its machines");
+    return `No verdict yet: ${progress}.${short > 0 ? ` So far: ${shortfall}` : ""}`;
   }
   if (report.verdict === "kept") {
     if (!report.groups.some(hasTarget)) return "No group of phones was promised any video.";
@@ -160,8 +175,12 @@ function excusesLine(report) {
     return element("p", "That needs no excuse: it holds even with any ", term("absent"),
       " outcomes counted as misses.");
   }
+  const unexcused =
+    d3.min(report.groups.filter(hasTarget).flatMap((group) => group.share_of_scheduled ?? []));
   const lowest = d3.min(report.groups.flatMap((group) => group.replayed_share ?? []));
   return element("p", "That leaves out the ", term("absent"), " outcomes.",
+    " It would not hold with them counted as misses: the lowest share is then ",
+    element("strong", percent(unexcused ?? null)), ".",
     ...(lowest === undefined ? [] : [" With those ", term("replayed"), ", the lowest share is ",
       element("strong", percent(lowest)), "."]));
 }
@@ -197,7 +216,7 @@ function reportHeader(report) {
     (report.absent_share > MANY_ABSENT || report.untried);
   return element(`header.${report.live ? "live" : doubtful ? "incomplete" : report.verdict}`,
     element(report.name.length > 50 ? "h1.long" : "h1",
-      element("span.badge", report.live ? "on air" : report.verdict), named(report.name)),
+      element("span.badge", stateOf(report)), named(report.name)),
     element("p.headline", headline(report), absenceWarning(report), untriedWarning(report)),
     closestCall(report),
     excusesLine(report),

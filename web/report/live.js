@@ -18,7 +18,7 @@ async function keepPage() {
 }
 
 function showLostContact() {
-  document.title = document.title.replace(/on air$/, "no contact");
+  document.title = document.title.replace(/(on air|awaiting reports)$/, "no contact");
   document.querySelector("header")?.setAttribute("class", "incomplete");
   document.querySelector(".badge")?.replaceChildren("no contact");
   document.querySelector(".headline")?.replaceChildren(

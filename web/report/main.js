@@ -3,7 +3,7 @@
 
 /** @param {RunReport} report */
 function showReport(report) {
-  document.title = `${report.name}: ${report.live ? "on air" : report.verdict}`;
+  document.title = `${report.name}: ${stateOf(report)}`;
   chooseTerms(report);
   if (report.segments_judged === 0) {
     return show(reportHeader(report), faultsCard(report), termsCard());

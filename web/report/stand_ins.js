@@ -22,14 +22,21 @@ function segmentsOfAny(pairs) {
 }
 
 /**
+ * Not every host's batch of the latest segment is in.
+ * @param {RunReport} report
+ */
+function latestStandIns({ segments_judged: judged, stand_ins: pairs }) {
+  return pairs.filter(({ segments }) => segments.some(([, end]) => end >= judged - 1));
+}
+
+/**
  * For the first screen. On air it names those of the moment, if there are any.
  * @param {RunReport} report
  */
-function standInLine({ live, segments_judged: judged, stood_in: outcomes, stand_ins: pairs }) {
+function standInLine(report) {
+  const { stood_in: outcomes, stand_ins: pairs } = report;
   if (outcomes === 0) return "";
-  // Not every host's batch of the latest segment is in.
-  const current =
-    pairs.filter(({ segments }) => live && segments.some(([, end]) => end >= judged - 1));
+  const current = isOnAir(report) ? latestStandIns(report) : [];
   return current.length > 0
     ? element("p", "Now ", term("stand-in", "standing in"), ": ", ...hostsOf(current, "host"),
       ", for ", ...hostsOf(current, "for"), ".")

@@ -66,6 +66,8 @@ interface Headroom {
 }
 
 interface GroupResult extends Counts {
+  // With its absent outcomes counted as misses.
+  share_of_scheduled: number | null;
   // Null unless the verdict needs excuses, and replays were made.
   replayed_share: number | null;
   name: string;

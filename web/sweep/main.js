@@ -46,14 +46,16 @@ function keyMenus(sweep, view, redraw) {
 
 /** @param {SweepFindings} sweep @param {HTMLElement[]} menus */
 function sweepHeader(sweep, menus) {
-  const feasible = sweep.points.filter((point) => point.feasible).length;
+  const tooFew = sweep.points.filter(lacksPackets).length;
+  const enough = sweep.points.filter((point) => point.feasible).length + tooFew;
   const kept = sweep.points.filter((point) => point.verdict === "kept").length;
   const bytesKept = Math.min(...sweep.points.map((point) => point.bytes_kept ?? 1));
   return element("header",
     element(sweep.name.length > 50 ? "h1.long" : "h1", sweep.name),
     element("p", "A sweep of ", ...listed(sweep.keys), ". The planner " +
-      `${sweep.belief ? "believes" : "finds"} the budget enough at ${commas(feasible)} of ` +
+      `${sweep.belief ? "believes" : "finds"} the budget enough at ${commas(enough)} of ` +
       `${counted(sweep.points.length, "point")}.`,
+    tooFew > 0 ? ` At ${commas(tooFew)} of those, the packets that were set are too few.` : "",
     sweep.points[0].verdict ? ` The simulation kept the promises at ${commas(kept)}.` : "",
     bytesKept < 1 ? ` The cap cuts the video, to as little as ${percent(bytesKept)} of its bytes.`
       : ""),
@@ -74,7 +76,8 @@ function packetsCell({ layers }) {
 function pointsCard(sweep) {
   const rows = sweep.points.map((point) => [
     ...sweep.keys.map((key) => named(`${point.values[key]}`)),
-    point.feasible ? "yes" : element("span.bad", "no"),
+    point.feasible ? "yes"
+      : element("span.bad", lacksPackets(point) ? "yes, but too few packets" : "no"),
     named(point.limiting_group ?? ""),
     packetsCell(point),
     point.min_budget === null ? "none" : commas(point.min_budget),

@@ -9,7 +9,7 @@
  * @property {number | null} predicted
  * @property {number | null} measured
  * @property {(number | null)[]} interval
- * @property {boolean} feasible Whether the point's budget is enough, for the rival if it is one.
+ * @property {string} flaw Why it does not keep the promises, for the rival if it is one. Or empty.
  * @property {boolean} hidden
  */
 
@@ -18,12 +18,39 @@ function settingOf(point, keys) {
   return keys.map((key) => `${key} = ${point.values[key]}`).join(", ");
 }
 
+/** @param {{entry: string, setting: string}} reading */
+function seriesName({ entry, setting }) {
+  return [entry, setting].filter(Boolean).join(", ");
+}
+
 /**
- * A group, layer or rival is hidden at all its settings.
+ * A setting that is hidden in a plot of the whole cell is hidden for every group, layer and rival.
  * @param {{entry: string, setting: string}} reading
  */
-function hidingName({ entry, setting }) {
-  return entry || setting;
+function hidingNames(reading) {
+  return [seriesName(reading), reading.entry, reading.setting];
+}
+
+/**
+ * Where the scenario fixes the packets, no budget may mend them.
+ * @param {SweepPoint} point
+ */
+function lacksPackets({ feasible, min_budget: least, budget }) {
+  return !feasible && least !== null && least <= budget;
+}
+
+/** @param {SweepPoint} point @param {SweepFields} [rival] */
+function flawOf(point, rival) {
+  if (!rival || rival.name === "layered") {
+    return point.feasible ? "" : lacksPackets(point) ? "Too few packets" : "Budget too small";
+  }
+  if (Number(rival.min_budget ?? Infinity) > point.budget) return "Budget too small";
+  // This one only believes in its smallest budget. If only groups are promised a share, the worst
+  // phone of a sound plan is below it too.
+  const layered = point.compare?.find(({ name }) => name === "layered" && point.feasible);
+  const needed = Math.min(point.promise, Number(layered?.worst_success ?? 1));
+  return rival.name === "independent-loss" && Number(rival.worst_success ?? 1) < needed
+    ? "Promise broken by fades" : "";
 }
 
 /**
@@ -46,18 +73,19 @@ function readingsOf(sweep, { against, held, hidden }, quantity) {
         predicted: read(quantity.predicted),
         measured: read(quantity.measured),
         interval: INTERVAL_FIELDS.map((field) => (quantity.unit === SHARE ? read(field) : null)),
-        feasible: quantity.list === "compare" && entry !== "layered"
-          ? (read("min_budget") ?? Infinity) <= point.budget : point.feasible,
+        flaw: flawOf(point, quantity.list === "compare" ? fields : undefined),
       };
     }));
   // What was hidden in other plots may be all that this one has.
-  const hasRest = readings.some((one) => !hidden.has(hidingName(one)));
-  return readings.map((one) => ({ ...one, hidden: hasRest && hidden.has(hidingName(one)) }));
+  const isHidden = (/** @type {{entry: string, setting: string}} */ one) =>
+    hidingNames(one).some((name) => hidden.has(name));
+  const hasRest = !readings.every(isHidden);
+  return readings.map((one) => ({ ...one, hidden: hasRest && isHidden(one) }));
 }
 
 /** @param {Reading} reading @param {string} against @param {string} unit */
 function readingNote(reading, against, unit) {
-  const { point, predicted, measured, interval: [low, high], feasible } = reading;
+  const { point, predicted, measured, interval: [low, high], flaw } = reading;
   const text = (/** @type {number} */ value) =>
     (unit === SHARE ? finePercent(value) : `${figure(value)} ${unit}`);
   return [
@@ -65,7 +93,7 @@ function readingNote(reading, against, unit) {
     ...(predicted === null ? [] : [`Predicted: ${text(predicted)}`]),
     ...(measured === null ? [] : [`Measured: ${text(measured)}`]),
     ...(low === null || high === null ? [] : [`95% interval: ${text(low)} – ${text(high)}`]),
-    ...(feasible ? [] : ["Its budget is too small for the promises."]),
+    ...(flaw ? [`${flaw}.`] : []),
   ];
 }
 
@@ -75,7 +103,7 @@ function readingNote(reading, against, unit) {
  * @param {Quantity} quantity
  * @param {string} against
  * @param {(point: SweepPoint) => number} place
- * @param {(name: string) => void} [toggle] Hides a series, or shows it again.
+ * @param {(one: Reading) => void} [toggle] Hides a series, or shows it again.
  * @returns {Series[]}
  */
 function seriesOf(readings, quantity, against, place, toggle) {
@@ -93,17 +121,17 @@ function seriesOf(readings, quantity, against, place, toggle) {
       y: reading[kind] ?? NaN,
       interval: [reading.interval[0] ?? NaN, reading.interval[1] ?? NaN],
       note: readingNote(reading, against, quantity.unit),
-      crossed: !reading.feasible,
+      crossed: reading.flaw !== "",
     }));
     const form = settings.indexOf(setting);
     const measured = dots("measured");
     return {
-      label: [entry, setting].filter(Boolean).join(", ") || quantity.title,
+      label: seriesName(own[0]) || quantity.title,
       style: crossed ? seriesStyle(entries.indexOf(entry), form, form) : seriesStyle(index),
       line: quantity.predicted ? dots("predicted") : measured.map(({ x, y }) => ({ x, y })),
       measured,
       hidden: own[0].hidden,
-      toggle: toggle && (() => toggle(hidingName(own[0]))),
+      toggle: toggle && (() => toggle(own[0])),
     };
   });
 }
@@ -111,7 +139,7 @@ function seriesOf(readings, quantity, against, place, toggle) {
 /**
  * @param {Reading[]} readings @param {Quantity} quantity @param {string} against
  * @param {{log: boolean, height: number}} look A share's logarithmic axis counts its nines.
- * @param {(name: string) => void} [toggle] Without it, hidden series are not even listed.
+ * @param {(one: Reading) => void} [toggle] Without it, hidden series are not even listed.
  */
 function sweepDrawing(readings, quantity, against, { log, height }, toggle) {
   const values = [...new Set(readings.map(({ point }) => point.values[against]))];
@@ -134,7 +162,9 @@ function sweepDrawing(readings, quantity, against, { log, height }, toggle) {
       : log ? logAxis(unit, heights) : numberAxis(unit, [0, ...heights]),
     series: seriesOf(readings, quantity, against, place, toggle)
       .filter(({ hidden }) => toggle || !hidden),
-    cross: "Budget too small",
+    namesOne: readings.some(({ hidden }) => hidden),
+    cross: [...new Set(readings.flatMap(({ flaw, hidden }) => (flaw && !hidden ? flaw : [])))]
+      .map((flaw, index) => (index > 0 ? flaw.toLowerCase() : flaw)).join(", or "),
     limit,
     height,
   });
@@ -152,7 +182,7 @@ function readingsCsv(sweep, readings, { list, predicted, measured }) {
   if (readings.some(({ interval }) => interval[0] !== null)) {
     INTERVAL_FIELDS.forEach((field, end) => columns.push([field, ({ interval }) => interval[end]]));
   }
-  columns.push(["feasible", ({ feasible }) => feasible]);
+  columns.push(["feasible", ({ flaw }) => flaw === ""]);
   return csvText([columns.map(([heading]) => heading),
     ...readings.map((reading) => columns.map(([, cell]) => cell(reading)))]);
 }
@@ -165,9 +195,10 @@ function readingsCsv(sweep, readings, { list, predicted, measured }) {
 function plotCard(sweep, view, quantity, look, redraw) {
   const all = readingsOf(sweep, view, quantity);
   const readings = all.filter(({ hidden }) => !hidden);
-  const draw = sweepDrawing(all, quantity, view.against, look, (name) => {
-    if (!view.hidden.delete(name) && readings.some((one) => hidingName(one) !== name)) {
-      view.hidden.add(name);
+  const draw = sweepDrawing(all, quantity, view.against, look, (pressed) => {
+    if (pressed.hidden) hidingNames(pressed).forEach((name) => view.hidden.delete(name));
+    else if (readings.some((one) => seriesName(one) !== seriesName(pressed))) {
+      view.hidden.add(seriesName(pressed));
     }
     redraw();
   });

@@ -55,7 +55,7 @@ interface SweepView {
   // The first plot, and its scale.
   plot: Quantity;
   log: boolean;
-  // The series that are left out of all plots, by their entries or else by their settings.
+  // The series that are left out of all plots, by their names, entries or settings.
   hidden: Set<string>;
   // The key along the level axis.
   against: string;

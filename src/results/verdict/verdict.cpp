@@ -267,7 +267,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   }
 
   verdict.unconfirmed_hits.resize(settings.scenario.groups.size());
-  const std::uint32_t segments = reader.segments();
+  const std::uint32_t segments = reader.segments(), reported = reader.segments_reported();
   for (std::uint32_t segment = 0; segment < segments; ++segment) {
     const SegmentOutcomes outcomes = reader.next();
     const std::optional<Plan> plan = run.plan(segment);
@@ -278,7 +278,11 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
     tally.add(outcomes, sent, is_unfinished);
     if (plan) tally.add_plan(*plan);
     if (!settings.simulated) {
-      faults.add(outcomes, sent, verdict.cut_short.contains(segment), is_unfinished);
+      const bool was_cut_short = verdict.cut_short.contains(segment);
+      // If no host at all got as far, the run's end cost that segment, and no fault did.
+      const bool is_unplayed = was_cut_short && settings.hosts > 1 && reported > 0 &&
+                               segment >= reported && evidence.written_off().empty();
+      faults.add(outcomes, sent, was_cut_short, is_unfinished || is_unplayed);
     }
     evidence.add(outcomes, plan, is_unfinished);
     count_unconfirmed_hits(outcomes, bands, verdict.unconfirmed_hits);

@@ -136,6 +136,13 @@ TEST_F(FaultCostsTest, TheEndOfARunThatWasCutShortIsNobodysFault) {
   EXPECT_EQ(told["notes"], Json::array());
 }
 
+TEST_F(FaultCostsTest, AFaultIsNotChargedWithSegmentsThatNobodyPlayed) {
+  std::erase_if(batches, [](const Batch& one) { return one.segment >= 7 + 3 * one.host; });
+  const SendRecord last{.run = 42, .incarnation = 1, .segment = 12};
+  run->store(std::vector{seal(last)});
+  EXPECT_EQ(segments_of({{8, "host-1", "kill", 10}}), "[[[7,10]],null]");
+}
+
 TEST_F(FaultCostsTest, ARelayIsChargedWithTheSlotsThatItsChildrenLack) {
   for (const std::uint32_t segment : {6, 20}) {
     harm(1, Range::only(segment), {0, Cause::kFeed});
