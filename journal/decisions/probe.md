@@ -45,15 +45,15 @@ A seat that heard nothing is a spot that loses all, if another file gives the in
 The clocks are not shared, so a delay is measured from the least that packets nearby had. "Nearby" is a cone of 1,000 ppm each way, in two passes. One least
 delay for the whole walk would call every packet late after 42 minutes at 200 ppm. A queue that grows by less than 1 ms a second does not show.
 
-A capture has the wall clock. If its first or last packet is late, the delay never drained, which is what a clock that was set looks like. That is refused.
-For RTP the same rule catches a pause of the sender, and an outage of half a turn of its numbers.
+A capture has the wall clock. If a delay never drains, that is what a clock that was set looks like, and it is refused. Shorter delays are kept, and the spread gives way to them:
+see [Q705](../bugs/Q705-held-packets-count-as-heard.md). RTP's timestamps tell a sender's pause ([Q713](../bugs/Q713-pause-of-an-rtp-sender.md)).
 
 ## Captures
 
 libpcap reads both formats. It is in the core, since every key must work in the library. It does not give pcapng's times of start and end, so a capture lasts from
 its first frame to its last, of any traffic. For RTP, whose end nobody tells, it lasts from the stream's first packet to its last.
 
-RTP is refused unless three quarters of the steps between neighbours are within half of the mean. Replaying a bursty stream by its times was not built: between
+RTP is refused unless three quarters of the steps between neighbours are within half of the median. Replaying a bursty stream by its times was not built: between
 two bursts it says nothing, and the table reader's guess there is what gave 238 ms.
 
 None of this goes through the table reader. A `format` beside a record is refused, so that no key is silently ignored.

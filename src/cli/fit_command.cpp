@@ -9,6 +9,7 @@
 #include "cli/command.h"
 #include "cli/scenario_options.h"
 #include "core/channel/fit/fit.h"
+#include "core/scenario/file/late_packets.h"
 #include "core/scenario/file/trace_spots.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/schema/setting.h"
@@ -23,12 +24,6 @@ using Json = nlohmann::ordered_json;
 
 // Nearer to 1, the fit would sample too few bad segments.
 constexpr Bounds kPromises{0.9, 0.9999};
-
-std::string model_lines(const TraceFit& fit) {
-  std::string lines = "loss = " + to_text(fit.loss) + "\n";
-  if (fit.burst_ms > 0) lines += "burst_ms = " + to_text(fit.burst_ms) + "\n";
-  return lines;
-}
 
 // Each word is KEY=VALUE, or several with commas between. A value may have commas too.
 Json pairs_in(const std::string& option, const std::vector<std::string>& words) {
@@ -102,12 +97,14 @@ class FitCommand : public Command {
     std::vector<std::string> notes;
     InputFiles inputs;
     replay_ = load_spots(request(), inputs, notes, &counts_);
+    allow_for_delay(notes);
     print_notes(notes);
 
     goal_.promise = promise_;
     goal_.has_true_times = format_ != "counts";
     goal_.plan_for = default_plan_for(promise_);
-    goal_.spread_ms = longest_spread_ms(deadline_ms_, static_cast<std::uint32_t>(goal_.segment_ms));
+    goal_.spread_ms =
+        longest_spread_ms(deadline_ms_, static_cast<std::uint32_t>(goal_.segment_ms), delay_ms_);
     const TraceFit fit = fit_trace(replay_, goal_);
     if (format_ == "counts") fit_scattered_losses(inputs);
     if (json_) {
@@ -127,6 +124,26 @@ class FitCommand : public Command {
     given["--segment-ms"].whole(1, kMaxSegmentMs);
     given["--deadline-ms"].whole(0, kMaxDeadlineMs);
     given["--promise"].number(kPromises);
+  }
+
+  void allow_for_delay(std::vector<std::string>& notes) {
+    delay_ms_ = cheapest_delay_ms({&replay_, 1},
+                                  {.segment_ms = static_cast<std::uint32_t>(goal_.segment_ms),
+                                   .deadline_ms = deadline_ms_,
+                                   .plan_for = default_plan_for(promise_)});
+    const TraceReplay logged = std::exchange(replay_, heard_within(delay_ms_, replay_, notes));
+    const std::vector<RowCounts> logged_counts = std::exchange(counts_, {});
+    for (const auto& spot : replay_.spots) {
+      const auto same = std::ranges::find(logged.spots, spot->source(), &LossTrace::source);
+      counts_.push_back(logged_counts[same - logged.spots.begin()]);
+    }
+  }
+
+  std::string model_lines(const TraceFit& fit) const {
+    std::string lines = "loss = " + to_text(fit.loss) + "\n";
+    if (fit.burst_ms > 0) lines += "burst_ms = " + to_text(fit.burst_ms) + "\n";
+    if (delay_ms_ > 0) lines += fmt::format("held_ms = {}\n", delay_ms_);
+    return lines;
   }
 
   // As a group would have them.
@@ -249,6 +266,7 @@ class FitCommand : public Command {
     worst["longest_outage_ms"] = fit.longest_outage_ms;
     Json object{{"loss", fit.loss},
                 {"burst_ms", fit.burst_ms},
+                {"held_ms", delay_ms_},
                 {"model_lines", model_lines(fit)},
                 {"replay_line", replay_line()},
                 {"trace", worst},
@@ -279,6 +297,7 @@ class FitCommand : public Command {
   std::optional<TraceFit> if_scattered_;
   FitGoal goal_;
   std::uint32_t deadline_ms_ = Scenario().deadline_ms;
+  std::uint32_t delay_ms_ = 0;
   double promise_ = Scenario().promise;
   bool json_ = false;
 };

@@ -1,8 +1,10 @@
 """Measuring a venue with `probe`, and planning from its records."""
 
 import math
+import os
 import random
 import signal
+import struct
 import subprocess
 from pathlib import Path
 
@@ -144,3 +146,71 @@ def test_a_plan_from_records_is_within_a_tenth_of_one_from_the_true_channel(
         for channel in (f"loss = {loss}\nburst_ms = {fade_ms}", 'trace = { file = "seat-*.probe" }')
     )
     assert measured == pytest.approx(true, rel=0.1)
+
+
+def held_until_beacon(sent_ms: float) -> float:
+    """When an access point passes it on."""
+    return math.ceil(sent_ms / 204.8) * 204.8
+
+
+def write_walk(folder: Path, form: str) -> str:
+    """Every 2 s it has an outage of 200 ms. Returns the keys of its trace."""
+    heard = [(turn, 5 * turn) for turn in range(12_000) if turn % 400 < 360]
+    lines, keys = ["layercast-probe 1", "probe 7 5000000 0"], ""
+    if form == "record":
+        lines += [f"heard {1000 * held_until_beacon(ms):.0f} {at} {at}" for at, ms in heard]
+    else:
+        keys = ', format = "received-seq", column = "seq", interval_ms = 5, sent = 12000'
+        lines = ["seq,delay_ms"]
+        lines += [f"{at},{3 + held_until_beacon(ms) - ms:.1f}" for at, ms in heard]
+    (folder / "walk").write_text("\n".join([*lines, ""]))
+    return f'trace = {{ file = "walk"{keys} }}'
+
+
+@pytest.mark.parametrize("form", ["record", "table"])
+def test_every_packet_that_a_plan_counts_on_comes_before_the_deadline(
+    layercast: Program, tmp_path: Path, form: str
+) -> None:
+    scenario = write_scenario(tmp_path, CELL + write_walk(tmp_path, form))
+    budget = f"--set=budget={layercast.json('plan', scenario)['min_budget']}"
+    assert layercast.json("plan", scenario, budget)["spread_ms"] <= 1000 - 205 - 50
+    layercast("simulate", scenario, budget, "--segments=3", "--out", tmp_path / "run")
+    assert layercast.json("report", tmp_path / "run")["verdict"] == "kept"
+
+    # Without time for the beacon, about half of what comes is of no use.
+    for setting in "spread_ms=850", "deadline_ms=140":
+        done = layercast("plan", scenario, "--set=budget=220", "--set", setting, status=3)
+        assert "came later count as lost" in done.stderr
+
+
+def test_the_model_of_fit_has_the_delay_too(layercast: Program, tmp_path: Path) -> None:
+    write_walk(tmp_path, "record")
+    fit = layercast.json("fit", tmp_path / "walk")
+    assert fit["held_ms"] == 210 and fit["trace"]["mean_loss"] == pytest.approx(0.1, abs=0.01)
+    scenario = write_scenario(tmp_path, CELL + fit["model_lines"])
+    assert layercast.json("plan", scenario)["spread_ms"] <= 1000 - 210 - 50
+    assert "lower spread_ms" in layercast("plan", scenario, "--set=spread_ms=900", status=2).stderr
+
+
+def test_one_slow_packet_does_not_shorten_the_spread(layercast: Program, tmp_path: Path) -> None:
+    lines = ["layercast-probe 1", "probe 7 5000000 0"]
+    lines += [f"heard {5000 * at + 450_000 * (at == 900)} {at} {at}" for at in range(6000)]
+    (tmp_path / "walk").write_text("\n".join([*lines, ""]))
+    fit = layercast.json("fit", tmp_path / "walk")
+    assert fit["held_ms"] == 0 and fit["trace"]["mean_loss"] == pytest.approx(1 / 6000)
+
+
+def test_captures_are_not_held_in_memory_together(layercast: Program, tmp_path: Path) -> None:
+    parts = [struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101)]
+    ip = struct.pack(">5I4H", 0x45000000, 0, 0x01110000, 0x0A000001, 0xEF010101, 1, 5004, 0, 0)
+    for turn in range(400):
+        frame = (ip + b"LCPROBE1" + struct.pack(">5Q", 7, 10**9, 0, turn, turn)).ljust(50_000)
+        parts += struct.pack("<4I", turn, 0, len(frame), len(frame)), frame
+    capture = tmp_path / "seat.pcap"
+    capture.write_bytes(b"".join(parts))
+
+    for seat in range(60):
+        os.link(capture, tmp_path / f"seat-{seat}.pcap")
+    fit = layercast.start("fit", *tmp_path.glob("seat-*.pcap"), "--json")
+    assert fit.stdout and fit.stdout.read().count('"source"') == 61
+    assert os.wait4(fit.pid, 0)[2].ru_maxrss < 800_000  # In kB. The files have 1,200,000.

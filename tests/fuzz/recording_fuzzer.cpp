@@ -8,9 +8,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (const std::optional<ProbePacket> packet = parse_probe_datagram({data, size}))
     ensure(parse_probe_datagram(probe_datagram(*packet, size)) == packet);
   try {
-    std::vector<std::string> notes;
-    const RecordedFile file{"fuzz", {as_text({data, size})}};
-    ensure(!read_recordings({&file, 1}, notes).lost.front().empty());
+    const std::string file = "fuzz";
+    const auto read = [&](const std::string&) { return std::string(as_text({data, size})); };
+    ensure(!read_recordings({&file, 1}, false, read).spots.front().fates.empty());
   } catch (const BadInput&) {
     return 0;
   }

@@ -10,6 +10,7 @@
 #include "core/scenario/carriers/lte.h"
 #include "core/scenario/file/document.h"
 #include "core/scenario/file/file_attachments.h"
+#include "core/scenario/file/late_packets.h"
 #include "core/scenario/file/trace_spots.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/moves.h"
@@ -226,6 +227,7 @@ LoadedScenario load_scenario(const ScenarioRequest& request, Scenario (*choose)(
       assume_channels_of(root, document.root(), scenario, attachments);
     });
   }
+  allow_for_delays(scenario, loaded.notes);
   note_bitrates(document.root(), scenario, loaded.notes);
   if (scenario.name.empty() && is_name(request.file.stem())) scenario.name = request.file.stem();
   if (request.phones) scale_phones(scenario.groups, scenario.phones(), *request.phones);

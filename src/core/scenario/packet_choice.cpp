@@ -11,15 +11,6 @@
 namespace layercast::inline scenario {
 namespace {
 
-void for_each_channel(Scenario& scenario, const auto& change) {
-  const auto change_both = [&](auto& owner) {
-    change(owner.loss);
-    if (owner.assumed) change(*owner.assumed);
-  };
-  std::ranges::for_each(scenario.groups, change_both);
-  std::ranges::for_each(scenario.events, change_both);
-}
-
 // `coding.modes` is the caller's to renumber.
 void keep_modes(const auto& stays, Scenario& scenario) {
   const auto thin = [&](auto& by_mode) {

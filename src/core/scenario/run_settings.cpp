@@ -240,6 +240,7 @@ Json document_of(const Scenario& scenario) {
     table["player"] = {{"key_frame_every", player.key_frame_every}, {"hold_s", player.hold_s}};
   }
   for (const Group& group : scenario.groups) table["group"].push_back(document_of(group, scenario));
+  if (scenario.held_ms > 0) table["group"][0]["held_ms"] = scenario.held_ms;
   for (const ChannelEvent& event : scenario.events)
     table["event"].push_back(document_of(event, scenario));
   for (const CrowdMove& move : scenario.moves) {

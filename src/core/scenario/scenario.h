@@ -2,6 +2,7 @@
 // sizes is read. Only the video's own files stay outside it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -233,6 +234,8 @@ struct Scenario {
   std::uint32_t segments = 30;
   std::uint32_t segment_ms = 1000;
   std::uint32_t deadline_ms = 1000;
+  // The longest that the link may hold a packet. The spread gives way to it.
+  std::uint32_t held_ms = 0;
   // With modes, the largest of theirs.
   std::uint32_t packet_bytes = 1000;
   std::uint32_t budget = 0;
@@ -292,6 +295,10 @@ struct Scenario {
   std::size_t unplanned_events() const;
   // The mean bitrate of each layer with those that it needs, over the run.
   std::vector<double> layer_kbps() const;
+  // What the deadline leaves for it, after any spread that is set.
+  std::uint32_t most_held_ms() const {
+    return time_to_send_ms(deadline_ms) - spread_ms.value_or(0);
+  }
   // The largest budget that the carrier and the limits allow.
   std::uint32_t most_slots() const;
   // Here a slot is the air time of a packet. To users it is a subframe of a standard carrier, so
@@ -327,6 +334,15 @@ struct Scenario {
   Duration start_of(std::uint32_t segment) const { return times().frame_start(segment); }
   Duration deadline_of(std::uint32_t segment) const { return times().deadline(segment); }
 };
+
+void for_each_channel(Scenario& scenario, const auto& change) {
+  const auto change_both = [&](auto& owner) {
+    change(owner.loss);
+    if (owner.assumed) change(*owner.assumed);
+  };
+  std::ranges::for_each(scenario.groups, change_both);
+  std::ranges::for_each(scenario.events, change_both);
+}
 
 // Has the planner assume that the channels which it would have seen have no bursts.
 void assume_independent(Scenario& scenario);

@@ -36,10 +36,16 @@ inline constexpr std::uint32_t kMaxEdgePercent = 50;
 
 inline constexpr std::uint32_t kMaxSpreadSegments = 100;
 
-// The most that a scenario may set.
-constexpr std::uint32_t longest_spread_ms(std::uint32_t deadline_ms, std::uint32_t segment_ms) {
+// After a segment's frame. The rest of the deadline is for decoding.
+constexpr std::uint32_t time_to_send_ms(std::uint32_t deadline_ms) {
   constexpr std::uint32_t kLeastMarginMs = 50;
-  return std::min(deadline_ms - std::min(kLeastMarginMs, (deadline_ms + 3) / 4),
+  return deadline_ms - std::min(kLeastMarginMs, (deadline_ms + 3) / 4);
+}
+
+// The most that a scenario may set, on a link that holds packets for up to `delay_ms`.
+constexpr std::uint32_t longest_spread_ms(std::uint32_t deadline_ms, std::uint32_t segment_ms,
+                                          std::uint32_t delay_ms = 0) {
+  return std::min(std::max(time_to_send_ms(deadline_ms), delay_ms) - delay_ms,
                   kMaxSpreadSegments * segment_ms);
 }
 

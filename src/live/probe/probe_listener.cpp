@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/channel/loss_trace.h"
+
 namespace layercast::inline live {
 
 void ProbeListener::wake(Duration now) {
@@ -27,7 +29,7 @@ void ProbeListener::hear(ByteView datagram, Duration now) {
   const double left_ms =
       static_cast<double>(schedule.turns - packet->turn) * schedule.interval_ms();
   constexpr double kYearMs = 3.2e10;
-  const Duration end = now + from_seconds(std::min(left_ms + kLatestArrivalMs, kYearMs) / 1000);
+  const Duration end = now + from_seconds(std::min(left_ms + kLongestDelayMs, kYearMs) / 1000);
   probe_end_ = std::min(probe_end_.value_or(end), end);
 }
 

@@ -151,3 +151,19 @@ def test_other_quantities_of_a_long_table_are_no_seats():
     check("the SINR alone", ["seat,metric,value", *own], "value", seats, may_refuse=False)
     check("with the CQI", ["seat,metric,value", *sorted(own + others)], "value", seats)
     sum_up()
+
+
+@case("Q814")
+def test_headings_that_all_name_one_cell_need_no_key():
+    seats = [10 + seat % 7 for seat in range(100)]
+    rows = [f"{sinr},{-80 - seat % 23},{seat % 9}" for seat, sinr in enumerate(seats)]
+    check(
+        "one cell", ["SINR (PCell),RSRP (PCell),MCS (PCell)", *rows], "SINR (PCell)", seats, False
+    )
+    check("several", ["SINR (PCell),RSRP (PCell),PCI (PCell)", *rows], "SINR (PCell)", [], True)
+    write("seats.csv", ["SINR (PCell),Band (PCell),PCI (PCell)", *rows])
+    cure = ask("plan", TMP / "s.toml")["error"].rpartition("pool them with ")[2].rstrip(".\n")
+    scenario = (TMP / "s.toml").read_text().replace('(PCell)" }', f'(PCell)", {cure} }}')
+    pooled = ask("plan", write("s.toml", scenario), "--seats", TMP / "read.csv")
+    judge("all doubts at once", pooled, seats_read, sorted(seats), False)
+    sum_up()

@@ -127,7 +127,7 @@ class OfferSearch {
 
   std::optional<std::uint32_t> longest_spread() const {
     Scenario changed = scenario_;
-    changed.spread_ms = longest_spread_ms(changed.deadline_ms, changed.segment_ms);
+    changed.spread_ms = longest_spread_ms(changed.deadline_ms, changed.segment_ms, changed.held_ms);
     const bool may_help =
         memory_.problem().has_fades() &&
         changed.spread_ms != widest_spread_ms(memory_.problem(), {scenario_.spread_ms});

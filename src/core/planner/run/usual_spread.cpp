@@ -39,8 +39,9 @@ std::uint32_t usual_spread_ms(const Problem& problem) {
   }
   const double margin_ms = std::min(kStepMs * std::ceil(kSlowerPhone * dearest_ms / kStepMs),
                                     std::ceil(scenario.deadline_ms / 4.0));
-  return std::min(scenario.deadline_ms - static_cast<std::uint32_t>(margin_ms),
-                  longest_spread_ms(scenario.deadline_ms, scenario.segment_ms));
+  const std::uint32_t idle_ms = static_cast<std::uint32_t>(margin_ms) + scenario.held_ms;
+  return std::min(std::max(scenario.deadline_ms, idle_ms) - idle_ms,
+                  longest_spread_ms(scenario.deadline_ms, scenario.segment_ms, scenario.held_ms));
 }
 
 }  // namespace layercast::inline planner

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/base/files.h"
+#include "core/scenario/recordings/recorded_spots.h"
 #include "core/scenario/scenario.h"
 
 namespace layercast::inline scenario {
@@ -34,7 +35,8 @@ struct InputFiles {
 
   FirstSeen<std::string> contents;
   FirstSeen<std::vector<std::string>> globs;
-  FirstSeen<Video> videos;  // The sizes of a pattern's files.
+  FirstSeen<RecordedSpots> recordings;  // Captures are too large to keep.
+  FirstSeen<Video> videos;              // The sizes of a pattern's files.
 };
 
 }  // namespace layercast::inline scenario

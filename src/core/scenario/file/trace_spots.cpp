@@ -9,7 +9,7 @@
 
 #include "core/base/error.h"
 #include "core/scenario/limits.h"
-#include "core/scenario/recordings/capture.h"
+#include "core/scenario/recordings/captured_datagrams.h"
 #include "core/scenario/recordings/probe_record.h"
 #include "core/scenario/recordings/recorded_spots.h"
 #include "core/scenario/tables/intervals.h"
@@ -60,11 +60,6 @@ void check_order_of_pieces(const std::vector<std::string>& paths) {
       *early, *std::next(early)));
 }
 
-void check_length(double packets) {
-  if (packets > kMaxTracePackets)
-    throw BadInput("the traces pass the limit of " + counted(kMaxTracePackets, "packet"));
-}
-
 double packets_per_interval(const TraceFile& file) {
   if (file.intervals == 0) return 0;
   return static_cast<double>(file.lost.size()) / file.intervals;
@@ -88,7 +83,7 @@ void move_presumed_losses(std::vector<TraceFile>& pieces) {
     if (beginning == nullptr) continue;
     for (std::int64_t moved = 0; moved < piece.lost_at_start; ++moved) {
       TraceFile& previous = *std::prev(&piece);
-      if (previous.lost.size() == 1 || previous.lost.back() == 0) break;
+      if (previous.lost.size() == 1 || previous.lost.back() != kLostPacket) break;
       previous.lost.pop_back();
       --previous.intervals;
       beginning->lost.insert(beginning->lost.begin(), 1);
@@ -163,9 +158,7 @@ TraceFile read_trace_file(const TableFile& file, const TraceOptions& options) {
 using Spots = std::vector<std::pair<std::shared_ptr<const LossTrace>, RowCounts>>;
 
 void sort_best_first(Spots& spots) {
-  std::ranges::stable_sort(spots, {}, [](const auto& spot) {
-    return std::pair(spot.first->mean_loss(), spot.first->longest_outage());
-  });
+  std::ranges::stable_sort(spots, {}, [](const auto& spot) { return spot.first->rank(); });
 }
 
 TraceReplay replay_of(const Spots& spots, double interval_ms, std::vector<RowCounts>* logged) {
@@ -180,34 +173,22 @@ TraceReplay replay_of(const Spots& spots, double interval_ms, std::vector<RowCou
 TraceReplay load_recordings(const std::vector<std::string>& paths, std::optional<bool> joined,
                             InputFiles& inputs, std::vector<std::string>& notes,
                             std::vector<RowCounts>* logged) {
-  std::vector<RecordedFile> files;
-  for (const std::string& path : paths) {
-    const std::string_view bytes = inputs.read(path, kMaxTableFileBytes);
-    // No piece of a capture shows an outage at its ends, but the whole does.
-    if (joined == true && !files.empty() && is_capture(files.back().pieces.back()) &&
-        is_capture(bytes)) {
-      files.back().name += "; " + path;
-      files.back().pieces.push_back(bytes);
-    } else {
-      files.push_back({path, {bytes}});
-    }
-  }
-  const RecordedSpots recorded = read_recordings(files, notes);
+  std::string key = joined == true ? "joined" : "apart";
+  for (const std::string& path : paths) key.append(1, '\0').append(path);
+  const RecordedSpots& recorded = inputs.recordings.at(key, [&] {
+    return read_recordings(paths, joined == true, [](const std::string& path) {
+      return read_file(path, kMaxTableFileBytes);
+    });
+  });
+  std::ranges::copy(recorded.notes, std::back_inserter(notes));
   std::vector<Piece> pieces;
   pieces.reserve(recorded.captured.size());
   for (const auto& [from_ms, to_ms] : recorded.captured) pieces.push_back({{from_ms, to_ms}});
   if (!joined) refuse_pieces_of_a_walk(pieces);
   Spots spots;
-  std::vector<std::uint8_t> walk;
-  std::string source;
-  for (std::size_t index = 0; index < files.size(); ++index) {
-    std::ranges::copy(recorded.lost[index], std::back_inserter(walk));
-    source += (source.empty() ? "" : "; ") + files[index].name;
-    if (joined == true && index + 1 < files.size()) continue;
-    const RowCounts counts{std::ssize(walk), std::ranges::count(walk, 1)};
-    spots.emplace_back(
-        std::make_shared<const LossTrace>(std::exchange(walk, {}), std::exchange(source, {})),
-        counts);
+  for (const auto& [name, fates] : recorded.spots) {
+    spots.emplace_back(std::make_shared<const LossTrace>(fates, name),
+                       RowCounts{std::ssize(fates), std::ranges::count(fates, kLostPacket)});
   }
   sort_best_first(spots);
   return replay_of(spots, recorded.interval_ms, logged);
@@ -332,7 +313,7 @@ TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
     rate = std::max(rate, packets_per_interval(file));
     intervals += file.intervals;
     if (file.intervals == 0) unrated += static_cast<double>(file.lost.size());
-    check_length(std::floor(rate * intervals) + unrated);
+    check_trace_length(std::floor(rate * intervals) + unrated);
   }
   if (!request.joined) refuse_pieces_of_a_walk(pieces);
   if (rate == 0) rate = 1;

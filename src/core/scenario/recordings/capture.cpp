@@ -1,133 +1,51 @@
 #include "core/scenario/recordings/capture.h"
 
-#include <fmt/core.h>
-#include <pcap/pcap.h>
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
-#include <cstdio>
-#include <memory>
 
 #include "core/base/error.h"
-#include "core/scenario/recordings/rtp_streams.h"
+#include "core/channel/loss_trace.h"
+#include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
 namespace {
 
-using Capture = std::unique_ptr<pcap_t, void (*)(pcap_t*)>;
+constexpr std::size_t kFewPackets = 8;
 
-Capture open_capture(std::string_view bytes) {
-  std::FILE* file = fmemopen(const_cast<char*>(bytes.data()), bytes.size(), "r");
-  if (file == nullptr) throw_errno("cannot read a capture");
-  std::array<char, PCAP_ERRBUF_SIZE> error{};
-  Capture capture(pcap_fopen_offline(file, error.data()), pcap_close);
-  if (capture) return capture;
-  std::fclose(file);
-  throw BadInput(fmt::format("is a damaged capture: {}", error.data()));
+bool is_ipv6(const std::string& address) { return address.size() == 16; }
+
+bool is_group(const std::string& address) {
+  const auto first = static_cast<std::uint8_t>(address.front());
+  return is_ipv6(address) ? first == 0xff : first >> 4 == 0xe;
 }
 
-ByteView from(ByteView bytes, std::size_t at) { return bytes.subspan(std::min(at, bytes.size())); }
-
-// Empty if the frame holds no IP.
-ByteView ip_packet_in(ByteView frame, int link) {
-  const auto after_type = [frame](std::size_t type_at, std::size_t end) {
-    for (; end <= frame.size(); type_at = end + 2, end += 4) {
-      const std::uint64_t type = big_endian_at(frame, type_at, 2);
-      if (type == 0x0800 || type == 0x86dd) return from(frame, end);
-      if (type != 0x8100 && type != 0x88a8) break;  // Those are the tags of VLANs.
-    }
-    return ByteView();
-  };
-  switch (link) {
-    case DLT_EN10MB:
-      return after_type(12, 14);
-    case DLT_LINUX_SLL:
-      return after_type(14, 16);
-    case DLT_LINUX_SLL2:
-      return after_type(0, 20);
-    case DLT_NULL:
-    case DLT_LOOP:
-      return from(frame, 4);
-    case DLT_RAW:
-    case DLT_IPV4:
-    case DLT_IPV6:
-      return frame;
-    default:
-      throw BadInput(fmt::format(
-          "has frames of {}: capture on the interface that receives the stream, and not in "
-          "monitor mode",
-          pcap_datalink_val_to_description_or_dlt(link)));
-  }
+std::string text_of(const std::string& address) {
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  inet_ntop(is_ipv6(address) ? AF_INET6 : AF_INET, address.data(), text.data(), text.size());
+  return text.data();
 }
 
-std::optional<CapturedDatagram> udp_datagram_in(ByteView ip) {
-  constexpr std::uint8_t kUdp = 17;
-  constexpr std::uint8_t kIpv6Fragment = 44;
-  constexpr std::size_t kUdpHeaderBytes = 8;
-  CapturedDatagram datagram;
-  ByteView udp;
-  if (ip.size() >= 20 && ip[0] >> 4 == 4) {
-    if (ip[9] != kUdp || (big_endian_at(ip, 6, 2) & 0x1fff) != 0) return std::nullopt;
-    datagram = {.address = ip.subspan(16, 4), .is_fragment = (ip[6] & 0x20) != 0};
-    udp = from(ip, std::size_t{4} * (ip[0] & 0xf));
-  } else if (ip.size() >= 48 && ip[0] >> 4 == 6) {
-    datagram = {.address = ip.subspan(24, 16), .is_fragment = ip[6] == kIpv6Fragment};
-    if (datagram.is_fragment ? ip[40] != kUdp || big_endian_at(ip, 42, 2) >> 3 != 0 : ip[6] != kUdp)
-      return std::nullopt;
-    udp = from(ip, datagram.is_fragment ? 48 : 40);
-  }
-  if (udp.size() < kUdpHeaderBytes) return std::nullopt;
-  datagram.port = static_cast<std::uint16_t>(big_endian_at(udp, 2, 2));
-  datagram.payload = from(udp, kUdpHeaderBytes);
-  return datagram;
-}
-
-struct Traffic {
-  void read(std::string_view bytes, std::vector<std::string>& notes) {
-    const Capture capture = open_capture(bytes);
-    pcap_pkthdr* header = nullptr;
-    const std::uint8_t* frame = nullptr;
-    int status = 0;
-    while ((status = pcap_next_ex(capture.get(), &header, &frame)) == 1) {
-      const auto whole_s = static_cast<double>(header->ts.tv_sec);
-      const double at_ms = 1000 * (whole_s - origin_s.value_or(whole_s)) +
-                           static_cast<double>(header->ts.tv_usec) / 1000;
-      if (!origin_s) probe.listened.from_ms = at_ms;
-      origin_s = origin_s.value_or(whole_s);
-      probe.listened.to_ms = at_ms;
-
-      const std::optional<CapturedDatagram> datagram =
-          udp_datagram_in(ip_packet_in({frame, header->caplen}, pcap_datalink(capture.get())));
-      if (!datagram) continue;
-      if (const std::optional<ProbePacket> packet = parse_probe_datagram(datagram->payload)) {
-        if (datagram->is_fragment) throw BadInput(kFragmentsHideLosses);
-        probe.add(at_ms, *packet);
-      } else {
-        streams.add(at_ms, *datagram);
-      }
-    }
-    if (status != PCAP_ERROR) return;
-    if (std::feof(pcap_file(capture.get())) == 0)
-      throw BadInput(fmt::format("is a damaged capture: {}", pcap_geterr(capture.get())));
-    notes.emplace_back("it is cut short, and is read up to its last whole packet.");
-  }
-
-  Recording probe{.may_step = true};
-  RtpStreams streams;
-  std::optional<double> origin_s;
-};
-
-// A capture of all interfaces may see a packet leave and arrive, or come by wire and by radio. One
-// way then makes up for what the other lost. If all packets come equally often, it hides nothing.
+// Some captures do not name their interfaces. One way then makes up for what the other lost. If all
+// packets come equally often, that hides nothing.
 void refuse_two_ways(const Recording& recording) {
-  constexpr std::size_t kFewRepeats = 8;
-  std::vector<std::int64_t> turns;
-  turns.reserve(recording.packets.size());
-  for (const Recording::Packet& packet : recording.packets) turns.push_back(packet.turn);
-  std::ranges::sort(turns);
-  const std::size_t heard = std::unique(turns.begin(), turns.end()) - turns.begin();
-  const std::size_t repeats = turns.size() - heard;
-  if (repeats <= kFewRepeats + heard / 10 || repeats % heard == 0) return;
+  std::vector<std::pair<std::int64_t, double>> arrivals;
+  arrivals.reserve(recording.packets.size());
+  for (const Recording::Packet& packet : recording.packets)
+    arrivals.emplace_back(packet.turn, packet.at_ms);
+  std::ranges::sort(arrivals);
+  // RTP's numbers come again much later if its sender starts again.
+  const auto is_copy = [&](const auto& one, const auto& next) {
+    return one.first == next.first &&
+           (recording.probe || next.second - one.second <= kLongestDelayMs);
+  };
+  const std::size_t heard =
+      std::unique(arrivals.begin(), arrivals.end(), is_copy) - arrivals.begin();
+  const std::size_t repeats = arrivals.size() - heard;
+  if (repeats <= kFewPackets + heard / 10 || repeats % heard == 0) return;
   throw BadInput(
       "has many packets twice, and others once, as if they came by two ways: capture only on the "
       "interface that receives the stream by radio");
@@ -135,24 +53,130 @@ void refuse_two_ways(const Recording& recording) {
 
 }  // namespace
 
-bool is_capture(std::string_view bytes) {
-  constexpr std::array kMarks{"\xd4\xc3\xb2\xa1", "\xa1\xb2\xc3\xd4", "\x4d\x3c\xb2\xa1",
-                              "\xa1\xb2\x3c\x4d", "\n\r\r\n"};
-  return std::ranges::count(kMarks, bytes.substr(0, 4)) > 0;
+std::string StreamName::in_words() const {
+  return fmt::format("{} from {} to {} port {}",
+                     ssrc ? fmt::format("RTP with SSRC {:#x}", *ssrc) : "a probe", text_of(sender),
+                     text_of(address), port);
 }
 
-Recording read_capture(std::span<const std::string_view> pieces, std::vector<std::string>& notes) {
-  Traffic traffic;
-  for (const std::string_view piece : pieces) traffic.read(piece, notes);
-  Recording recording =
-      traffic.probe.packets.empty() ? traffic.streams.the_steady_one() : traffic.probe;
-  recording.listened = traffic.probe.listened;
-  recording.since_1970_ms = 1000 * traffic.origin_s.value_or(0);
-  refuse_two_ways(recording);
-  notes.push_back(fmt::format(
-      "an outage at its start or end {}. A record of `layercast probe` always shows it.",
-      recording.probe ? "shows only if other traffic was captured then" : "cannot show"));
-  return recording;
+std::string StreamName::filter() const {
+  std::string words = fmt::format("src host {} and dst host {} and udp dst port {}",
+                                  text_of(sender), text_of(address), port);
+  if (ssrc)
+    words += fmt::format(" and {} = {:#x}", is_ipv6(address) ? "ip6[56:4]" : "udp[16:4]", *ssrc);
+  return words;
+}
+
+bool StreamName::is_like(const StreamName& other) const {
+  if (!ssrc || !other.ssrc) return ssrc == other.ssrc;
+  return sender == other.sender && port == other.port &&
+         (address == other.address || (!is_group(address) && !is_group(other.address)));
+}
+
+void CaptureReader::add_piece(std::string_view bytes, std::vector<std::string>& notes) {
+  is_pcapng_ = is_pcapng(bytes);
+  const bool is_whole =
+      for_each_frame(bytes, [&](auto seconds, auto more_us, const auto& datagram) {
+        const auto whole_s = static_cast<double>(seconds);
+        const double at_ms =
+            1000 * (whole_s - origin_s_.value_or(whole_s)) + static_cast<double>(more_us) / 1000;
+        if (!origin_s_) listened_ = {at_ms, at_ms};
+        origin_s_ = origin_s_.value_or(whole_s);
+        listened_ = {std::min(listened_.from_ms, at_ms), std::max(listened_.to_ms, at_ms)};
+        if (datagram) add(at_ms, *datagram);
+      });
+  if (!is_whole) notes.emplace_back("it is cut short, and is read up to its last whole packet.");
+}
+
+void CaptureReader::add(double at_ms, const CapturedDatagram& datagram) {
+  const std::optional<ProbePacket> probe = parse_probe_datagram(datagram.payload);
+  const std::optional<RtpPacket> rtp = parse_rtp(at_ms, datagram.payload);
+  if (!probe && !rtp) return;
+  const StreamName name{rtp ? std::optional(rtp->ssrc) : std::nullopt,
+                        std::string(as_text(datagram.sender)),
+                        std::string(as_text(datagram.address)), datagram.port};
+  Way& way = (datagram.is_outgoing ? sent_ : heard_)[name][datagram.interface];
+  way.has_fragments = way.has_fragments || datagram.is_fragment;
+  if (rtp) way.rtp.push_back(*rtp);
+  if (probe) way.probe.add(at_ms, *probe);
+}
+
+std::optional<StreamName> CaptureReader::the_one_stream() const {
+  const auto streams_in = [](const std::map<StreamName, Ways>& all) {
+    std::vector<StreamName> names;  // Probes come first.
+    for (const auto& [name, ways] : all) {
+      if (!names.empty() && name.ssrc && !names.front().ssrc) break;
+      if (std::ranges::any_of(ways, [](const auto& way) { return way.second.is_stream(); }))
+        names.push_back(name);
+    }
+    return names;
+  };
+  const std::vector<StreamName> heard = streams_in(heard_), sent = streams_in(sent_);
+  if (!sent.empty() && (heard.empty() || (heard.front().ssrc && !sent.front().ssrc))) {
+    throw BadInput(fmt::format(
+        "shows {} only as it leaves this machine: capture on the interface that receives it",
+        sent.front().in_words()));
+  }
+  if (heard.size() <= 1) return heard.empty() ? std::nullopt : std::optional(heard.front());
+  constexpr std::size_t kMostNamed = 4;
+  std::string text = fmt::format("holds {} {}. Keep one:", heard.size(),
+                                 heard.front().ssrc ? "RTP streams" : "streams of a probe");
+  for (const StreamName& name : std::span(heard).first(std::min(heard.size(), kMostNamed)))
+    text += fmt::format("\ntcpdump -r FILE -w ONE.pcap '{}'", name.filter());
+  throw BadInput(text);
+}
+
+// A bridge and its port see the same packets, but for a few at the capture's ends.
+CaptureReader::Ways::const_iterator CaptureReader::the_one_way(const Ways& ways) const {
+  const auto numbers_of = [](const Way& way) {
+    std::vector<std::int64_t> numbers;
+    numbers.reserve(way.packets());
+    for (const Recording::Packet& packet : way.probe.packets) numbers.push_back(packet.turn);
+    for (const RtpPacket& packet : way.rtp) numbers.push_back(packet.number);
+    std::ranges::sort(numbers);
+    return numbers;
+  };
+  const auto worst =
+      std::ranges::min_element(ways, {}, [](const auto& way) { return way.second.packets(); });
+  const std::vector<std::int64_t> least = numbers_of(worst->second);
+  std::vector<std::string> counts;
+  bool are_alike = true;
+  for (const auto& [interface, way] : ways) {
+    are_alike = are_alike && way.packets() <= least.size() + kFewPackets &&
+                std::ranges::includes(numbers_of(way), least);
+    counts.push_back(
+        fmt::format("{} on interface {}", counted(way.packets(), "packet"), interface));
+  }
+  if (are_alike) return worst;
+  throw BadInput(fmt::format(
+      "has a stream that came by two ways or more: {}. Keep the interface N that receives it by "
+      "radio, with {}",
+      fmt::join(counts, ", and "),
+      is_pcapng_ ? "tshark -r FILE -w ONE.pcapng -Y 'frame.interface_id == N || sll.ifindex == N'"
+                 : "tcpdump -r FILE -w ONE.pcap 'ifindex N'"));
+}
+
+CapturedStream CaptureReader::finish(std::vector<std::string>& notes) const {
+  CapturedStream stream{the_one_stream()};
+  Recording& recording = stream.recording;
+  if (stream.name) {
+    const auto& [interface, way] = *the_one_way(heard_.at(*stream.name));
+    if (way.has_fragments) {
+      throw BadInput(
+          "has a stream in IP fragments, whose losses do not all show: send smaller packets");
+    }
+    recording = stream.name->ssrc ? recording_of(way.rtp) : way.probe;
+    refuse_two_ways(recording);
+    notes.push_back(fmt::format(
+        "it is read as {}{}. An outage at its start or end {}. A record of `layercast probe` "
+        "always shows it.",
+        stream.name->in_words(), interface > 0 ? fmt::format(", on interface {}", interface) : "",
+        recording.probe ? "shows only if other traffic was captured then" : "cannot show"));
+  }
+  recording.may_step = true;
+  recording.listened = listened_;
+  if (origin_s_) recording.since_1970_ms = 1000 * *origin_s_;
+  return stream;
 }
 
 }  // namespace layercast::inline scenario

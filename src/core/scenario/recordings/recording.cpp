@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/base/error.h"
+#include "core/channel/loss_trace.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/wording.h"
 
@@ -18,12 +19,32 @@ using Packet = Recording::Packet;
 // Of the listener's clock against the sender's: five times what two crystals may differ by.
 constexpr double kMostDrift = 1e-3;
 
-enum Fate : std::uint8_t { kHeard, kLost, kUnknown };
+constexpr std::uint8_t kUnknown = 255;
+
+[[noreturn]] void refuse_leap() {
+  throw BadInput(
+      "has times that leap against its packets' numbers, as when a clock is set or the sender "
+      "pauses or starts again: cut out the part before or after that with editcap, or use "
+      "`layercast probe`");
+}
+
+// They would be dropped as copies, and with them all that was lost among them.
+void refuse_numbers_used_again(const std::vector<Packet>& in_order) {
+  constexpr std::size_t kFewCopies = 8;
+  std::size_t late_copies = 0;
+  for (std::size_t at = 1; at < in_order.size(); ++at) {
+    const Packet &one = in_order[at - 1], &next = in_order[at];
+    late_copies += one.turn == next.turn && next.at_ms - one.at_ms > kLongestDelayMs;
+  }
+  if (late_copies > kFewCopies) refuse_leap();
+}
 
 // By turn, each with its first arrival.
-void put_in_order(std::vector<Packet>& packets) {
+void put_in_order(Recording& recording) {
+  std::vector<Packet>& packets = recording.packets;
   std::ranges::sort(packets, {},
                     [](const Packet& packet) { return std::pair(packet.turn, packet.at_ms); });
+  if (!recording.probe) refuse_numbers_used_again(packets);
   const auto repeats = [](const Packet& one, const Packet& next) { return one.turn == next.turn; };
   packets.erase(std::unique(packets.begin(), packets.end(), repeats), packets.end());
   const auto contradicts = [](const Packet& one, const Packet& next) {
@@ -35,9 +56,11 @@ void put_in_order(std::vector<Packet>& packets) {
 }
 
 // For each packet, when it would have come with the least delay that those near it had.
-std::vector<double> soonest_arrivals(const std::vector<Packet>& packets, double interval_ms) {
+std::vector<double> soonest_arrivals(const Recording& recording) {
+  const std::vector<Packet>& packets = recording.packets;
   const auto ms_to_next = [&](std::size_t index) {
-    return static_cast<double>(packets[index + 1].turn - packets[index].turn) * interval_ms;
+    return static_cast<double>(packets[index + 1].turn - packets[index].turn) *
+           recording.interval_ms;
   };
   std::vector<double> soonest(packets.size());
   std::ranges::transform(packets, soonest.begin(), &Packet::at_ms);
@@ -45,9 +68,14 @@ std::vector<double> soonest_arrivals(const std::vector<Packet>& packets, double 
     soonest[index] =
         std::min(soonest[index], soonest[index - 1] + ms_to_next(index - 1) * (1 + kMostDrift));
   }
-  for (std::size_t index = packets.size() - 1; index-- > 0;)
-    soonest[index] =
-        std::min(soonest[index], soonest[index + 1] - ms_to_next(index) * (1 - kMostDrift));
+  double by_later = INFINITY;
+  for (std::size_t index = packets.size(); index-- > 0;) {
+    by_later = std::min(by_later, packets[index].at_ms);
+    // A queue drains again, and a clock that was set stays so.
+    if (recording.may_step && std::abs(by_later - soonest[index]) > kLongestDelayMs) refuse_leap();
+    soonest[index] = std::min(soonest[index], by_later);
+    if (index > 0) by_later -= ms_to_next(index - 1) * (1 - kMostDrift);
+  }
   return soonest;
 }
 
@@ -55,13 +83,12 @@ std::vector<double> soonest_arrivals(const std::vector<Packet>& packets, double 
 class Turns {
  public:
   explicit Turns(const Recording& recording)
-      : recording_(recording),
-        packets_(recording.packets),
-        soonest_(soonest_arrivals(packets_, recording.interval_ms)) {
+      : recording_(recording), packets_(recording.packets), soonest_(soonest_arrivals(recording)) {
     // The last packets may still have been on their way.
     double longest_way_ms = 0;
     for (std::size_t index = 0; index < packets_.size(); ++index) {
-      if (!is_late(index)) longest_way_ms = std::max(longest_way_ms, delay_ms(index));
+      if (delay_ms(index) <= kLongestDelayMs)
+        longest_way_ms = std::max(longest_way_ms, delay_ms(index));
     }
     const Packet& first = packets_.front();
     const Packet& last = packets_.back();
@@ -69,13 +96,12 @@ class Turns {
                         first.turn);
     std::int64_t end = turn_from(recording.listened.to_ms - longest_way_ms);
     end = std::max(std::min(end, recording.turns.value_or(end)), last.turn + 1);
-    if (end - first_ > kMaxTracePackets)
-      throw BadInput("passes the limit of " + counted(kMaxTracePackets, "packet"));
-    fates_.assign(end - first_, kLost);
+    check_trace_length(static_cast<double>(end - first_));
+    fates_.assign(end - first_, kLostPacket);
 
     for (std::size_t index = 0; index < packets_.size(); ++index) {
       const Packet& packet = packets_[index];
-      if (!is_late(index)) fates_[packet.turn - first_] = kHeard;
+      fates_[packet.turn - first_] = fate_after(delay_ms(index));
       if (index == 0) continue;
       const Packet& before = packets_[index - 1];
       leave_out(before.turn + packet.sent_before - before.sent_before, packet.turn);
@@ -88,11 +114,11 @@ class Turns {
     }
   }
 
-  bool is_late(std::size_t index) const { return delay_ms(index) > kLatestArrivalMs; }
   const std::vector<std::uint8_t>& fates() const { return fates_; }
   std::size_t lost_by_delay() const {
-    return std::ranges::count_if(
-        packets_, [this](const Packet& packet) { return fates_[packet.turn - first_] == kLost; });
+    return std::ranges::count_if(packets_, [this](const Packet& packet) {
+      return fates_[packet.turn - first_] == kLostPacket;
+    });
   }
   std::int64_t after_last_heard() const {
     return first_ + std::ssize(fates_) - 1 - packets_.back().turn;
@@ -136,22 +162,20 @@ void Recording::add(double at_ms, const ProbePacket& packet) {
                      static_cast<std::int64_t>(packet.sent_before)});
 }
 
-std::vector<std::uint8_t> losses_of(Recording recording, std::vector<std::string>& notes) {
-  put_in_order(recording.packets);
+void check_trace_length(double packets) {
+  if (packets > kMaxTracePackets)
+    throw BadInput("the traces pass the limit of " + counted(kMaxTracePackets, "packet"));
+}
+
+std::vector<std::uint8_t> fates_of(Recording recording, std::vector<std::string>& notes) {
+  put_in_order(recording);
   const Turns turns(recording);
-  const std::size_t heard = recording.packets.size();
-  // A queue drains again, and a clock that was set stays so.
-  if (recording.may_step && (turns.is_late(0) || turns.is_late(heard - 1))) {
-    throw BadInput(
-        "has times that leap against its packets' numbers, as when a clock is set or the sender "
-        "pauses: cut out the part before or after that with editcap, or use `layercast probe`");
-  }
   const auto seconds_of = [&](std::int64_t count) {
     return static_cast<double>(count) * recording.interval_ms / 1000;
   };
   if (const std::size_t late = turns.lost_by_delay(); late > 0) {
     notes.push_back(fmt::format("{} came over {} ms late, and count as lost.",
-                                counted(late, "packet"), to_text(kLatestArrivalMs)));
+                                counted(late, "packet"), to_text(kLongestDelayMs)));
   }
   if (const double silence = seconds_of(turns.after_last_heard()); silence >= 1) {
     notes.push_back(fmt::format(

@@ -36,12 +36,12 @@ struct Recording {
   std::optional<double> since_1970_ms;
 };
 
-// A packet that the link held for this much longer than others is of no use to live video.
-inline constexpr double kLatestArrivalMs = 500;
+// Throws BadInput if the traces may not have so many.
+void check_trace_length(double packets);
 
-// For each packet that was sent while the seat listened, 1 if it was lost or late. That includes
-// those before the first that it heard, and after the last. There must be one that it heard. Throws
-// BadInput if the packets contradict each other, or are too many.
-std::vector<std::uint8_t> losses_of(Recording recording, std::vector<std::string>& notes);
+// The fate of each packet that was sent while the seat listened, as LossTrace takes it. That
+// includes those before the first that it heard, and after the last. There must be one that it
+// heard. Throws BadInput if the packets contradict each other, or are too many.
+std::vector<std::uint8_t> fates_of(Recording recording, std::vector<std::string>& notes);
 
 }  // namespace layercast::inline scenario

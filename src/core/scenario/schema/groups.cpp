@@ -14,7 +14,8 @@ namespace {
 
 LossModel read_group_channel(const Setting& document, const Setting& table,
                              const Scenario& scenario, Attachments& attachments) {
-  std::vector<std::string_view> keys{"name", "phones", "target_layer", "coverage", "watches"};
+  std::vector<std::string_view> keys{"name",     "phones",  "target_layer",
+                                     "coverage", "watches", "held_ms"};
   keys.insert(keys.end(), kRadioKeys.begin(), kRadioKeys.end());
   if (attachments.are_stored()) keys.insert(keys.end(), {"assumed", "place"});
   LossModel model = read_channel(table, keys, scenario, attachments);

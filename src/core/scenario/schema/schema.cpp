@@ -58,6 +58,18 @@ void read_spread(const Setting& document, Scenario& scenario) {
   }
 }
 
+void read_delays(const Setting& groups, Scenario& scenario) {
+  for (const Setting& group : groups.list(kMaxGroups)) {
+    const Setting delay = group["held_ms"];
+    if (!delay) continue;
+    scenario.held_ms = std::max<std::uint32_t>(scenario.held_ms, delay.whole(0, kMaxDeadlineMs));
+    if (scenario.held_ms <= scenario.most_held_ms()) continue;
+    delay.refuse("is more than the " + std::to_string(scenario.most_held_ms()) +
+                 " that are left before deadline_ms. Raise that" +
+                 (scenario.spread_ms > 0U ? ", or lower spread_ms" : ""));
+  }
+}
+
 void read_times(const Setting& document, Scenario& scenario) {
   read_if_given(document["segments"], 1, kMaxSegments, scenario.segments);
   read_if_given(document["segment_ms"], 1, kMaxSegmentMs, scenario.segment_ms);
@@ -181,6 +193,7 @@ Scenario read_scenario(const Setting& document, Attachments& attachments) {
   scenario.coding = read_coding(document["coding"], scenario);
   scenario.player = read_player(document["player"], scenario.video);
   scenario.groups = read_groups(document, scenario, attachments);
+  read_delays(document["group"], scenario);
   if (const Setting events = document["event"]) {
     for (const Setting& event : events.list(kMaxEvents)) {
       scenario.events.push_back(read_event(event, scenario, attachments));

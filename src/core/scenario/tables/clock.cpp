@@ -373,7 +373,7 @@ class ClockColumn {
 
   // A packet was sent before those with higher numbers arrived, and when those before it were due.
   void find_late_rows() {
-    const double most = kLongestPauseMs / options_.interval_ms + clock_.pause;
+    const double most = kLongestDelayMs / options_.interval_ms + clock_.pause;
     const std::span times = std::span(times_.values).subspan(earlier_.size());
     std::vector<Tick> arrivals;
     for (std::size_t row = 0; row < rows_.size(); ++row) {
@@ -385,7 +385,8 @@ class ClockColumn {
       return options_.replies != true && one.place == next.place;
     };
     arrivals.erase(std::unique(arrivals.begin(), arrivals.end(), is_copy), arrivals.end());
-    clock_.late = find_held_rows(arrivals, most);
+    clock_.late = each_of<std::size_t>(find_held_rows(arrivals, most), std::mem_fn(&HeldRow::row));
+    clock_.held = find_held_rows(arrivals, kDelayStepMs / options_.interval_ms + clock_.pause);
     clock_.delays = passing_lags(arrivals, rows_.size());
     for (const Tick& own : arrivals) {
       // It takes two that are listed before it, since one may be a stray.
@@ -454,7 +455,7 @@ class ClockColumn {
     const double blur = std::max(clock_.pause, kHiccup);
     const bool may_pause = clock_.is_time && !(options_.skips && clock_.pause < kFarOff);
     const double longest = std::max(
-        {kHiccup + 1, 3.5 * clock_.pause, may_pause ? kLongestPauseMs / options_.interval_ms : 0});
+        {kHiccup + 1, 3.5 * clock_.pause, may_pause ? kLongestDelayMs / options_.interval_ms : 0});
     if (gives_lengths_ && !are_whole_) refuse_bursts();
     // A loss explains a silence only if few others are as long. Otherwise it is there by chance.
     std::vector<double> gaps(kHiccup);
@@ -576,6 +577,7 @@ std::optional<RowClock> best_clock(const Table& table, std::span<const PlacedRow
   };
   std::optional<RowClock> best;
   std::vector<std::size_t> queued;  // A sender's own pace would show in both of two times.
+  std::vector<HeldRow> held;
   std::vector<std::size_t> columns = table.unread;
   for (const auto& [name, value] : options.where) {
     const std::optional<std::size_t> column = table.find(name);
@@ -600,12 +602,14 @@ std::optional<RowClock> best_clock(const Table& table, std::span<const PlacedRow
     for (std::size_t row = 0; best && row < std::min(best->delays.size(), clock->delays.size());
          ++row) {
       const double wait = std::abs(best->delays[row] - clock->delays[row]) + 1;
-      if (wait > kLongestPauseMs / options.interval_ms + std::max(best->pause, clock->pause))
+      if (wait > kLongestDelayMs / options.interval_ms + std::max(best->pause, clock->pause))
         queued.push_back(row);
+      if (wait > std::max(best->pause, clock->pause) + 1) held.push_back({row, wait - 1});
     }
     if (!best || weight(*clock) > weight(*best)) best = std::move(clock);
   }
   if (best) best->late.insert(best->late.end(), queued.begin(), queued.end());
+  if (best) best->held.insert(best->held.end(), held.begin(), held.end());
   return best;
 }
 
@@ -623,6 +627,7 @@ void take_lengths_from_a_time(const Table& table, std::span<const PlacedRow> row
   if (auto time = best_clock(table, whole, end + added + before.back(), options, 0, true)) {
     numbers.steps = std::move(time->steps);
     numbers.late = std::move(time->late);
+    numbers.held = std::move(time->held);
     numbers.skipped.insert(numbers.skipped.end(), time->skipped.begin(), time->skipped.end());
   }
 }

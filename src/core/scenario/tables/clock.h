@@ -1,12 +1,11 @@
 // A table's clock: the column of times or numbers that its rows are held against.
 #pragma once
 
+#include "core/scenario/tables/lag.h"
 #include "core/scenario/tables/table.h"
 
 namespace layercast::inline scenario {
 
-// Jitter, bursts and buffers delay a packet by less. Nothing live can wait for one that is later.
-inline constexpr double kLongestPauseMs = 500;
 // Of a column of the times since the row before.
 inline constexpr auto kGapHeading = R"(delta|\b(diff|gap|dt|iat|interval)\b|inter ?arrival|since)";
 
@@ -40,6 +39,7 @@ struct RowClock {
   double pause = 1;      // The rows that it cannot tell apart.
   std::vector<SkippedRows> skipped;
   std::vector<std::size_t> late;  // The rows that came too late to be of use.
+  std::vector<HeldRow> held;      // Those that were held at all.
   std::vector<double> delays;     // Each row's lag, as far as that came and went.
   Stretch stretch;
   // From each of these rows on, a place lasts so many intervals. It lasts one before and after.

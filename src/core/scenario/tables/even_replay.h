@@ -13,10 +13,11 @@ class EvenReplay {
  public:
   explicit EvenReplay(const Table& table) : table_(table) {}
 
-  void add(double packets, bool is_lost) {
+  void add(double packets, std::uint8_t fate) {
+    const bool is_lost = fate == kLostPacket;
     const double whole = std::max(std::floor((owed_[is_lost] += packets) + 0.5), 0.0);
     table_.check_limit(std::fmin(lost_.size() + whole, 0x1p53), kMaxTracePackets, "packet");
-    lost_.insert(lost_.end(), static_cast<std::size_t>(whole), is_lost);
+    lost_.insert(lost_.end(), static_cast<std::size_t>(whole), fate);
     owed_[is_lost] -= whole;
   }
 

@@ -291,9 +291,10 @@ Waits find_waits(Ticks ticks, double interval_ms) {
   return waits;
 }
 
-std::vector<std::size_t> find_held_rows(Ticks ticks, double most) {
+std::vector<HeldRow> find_held_rows(Ticks ticks, double most) {
   constexpr double kSlowestBurst = 4;  // Places for each interval that it makes up for.
-  std::vector<std::size_t> held, open;
+  std::vector<HeldRow> held;
+  std::vector<std::size_t> open;
   const auto rise = [&](std::size_t from, auto to) {
     return lag_of(ticks[to]) - lag_of(ticks[from]);
   };
@@ -303,7 +304,7 @@ std::vector<std::size_t> find_held_rows(Ticks ticks, double most) {
       const bool is_slow =
           ticks[at].place - ticks[from].place > kSlowestBurst * rise(from, from + 1);
       for (std::size_t one = from; one < at && !(is_slow && gap_before(ticks, at) >= 0); ++one) {
-        if (rise(from, one) > most - 1) held.push_back(ticks[one].row);
+        if (rise(from, one) > most - 1) held.push_back({ticks[one].row, rise(from, one)});
       }
     }
     if (rise(at - 1, at) > most) open.push_back(at - 1);

@@ -72,9 +72,14 @@ struct Waits {
 
 Waits find_waits(Ticks ticks, double interval_ms);
 
+struct HeldRow {
+  std::size_t row;
+  double wait;
+};
+
 // The rows whose lag rose by over `most` at once, until it fell back in a burst or they were
 // overtaken. Here each tick is one row, and their times need not rise.
-std::vector<std::size_t> find_held_rows(Ticks ticks, double most);
+std::vector<HeldRow> find_held_rows(Ticks ticks, double most);
 // By how much each of these rows lags more than some before it and some after it. Neither a drift
 // nor a clock that was set gives it any.
 std::vector<double> passing_lags(Ticks ticks, std::size_t rows);

@@ -95,20 +95,21 @@ void stretch_to_clock(const Table& table, const RowClock& clock, TraceFile& trac
   const double rate = std::max(1.0, lengths.size() / std::max(intervals, 1.0));
   EvenReplay replay(table);
   for (std::size_t packet = 0; packet < lengths.size(); ++packet)
-    replay.add(rate * lengths[packet], trace.lost[packet] != 0);
+    replay.add(rate * lengths[packet], trace.lost[packet]);
   trace.lost = replay.take();
   trace.intervals = trace.lost.size() / rate;
 }
 
 // Those that the clock shows to be late, and those that a column of delays does. Any other time
 // that is mostly short may be a delay too, unless it is the time since the packet before.
-void lose_late_packets(const Table& table, std::vector<std::size_t> late, TraceFile& trace) {
+void mark_delays(Table& table, RowClock clock, double interval_ms, TraceFile& trace) {
+  std::vector<std::size_t>& late = clock.late;
   constexpr auto kAnyTime = R"(time(?!out|stamp)|zeit|temps|tiempo|\b(ping|lag|age|resp))";
   for (const std::size_t row : late) trace.lost[trace.packets[row].begin] = 1;
   std::vector<std::size_t> arrived(table.rows.size());
   std::iota(arrived.begin(), arrived.end(), 0);
   std::erase_if(arrived, [&](std::size_t row) { return !trace.arrived(row); });
-  for (const std::size_t column : table.unread) {
+  for (const std::size_t column : std::vector(table.unread)) {
     const std::string label = table.label(column);
     const bool is_delay = mentions(label, R"(\b(rtt|owd|delay|laten|round ?trip))");
     const bool is_time = stated_unit_ms(table, column) || mentions(label, kAnyTime);
@@ -118,17 +119,29 @@ void lose_late_packets(const Table& table, std::vector<std::size_t> late, TraceF
     const auto [rises, falls] = rises_and_falls(delays, 1);  // A clock goes one way.
     if (!is_delay && 4 * std::min(rises, falls) < rises + falls + 8) continue;
     const double usual = median(delays);
+    double least = usual;
+    for (const double delay : delays) least = delay > 0 ? std::min(least, delay) : least;
     const bool has_unit = mentions(table.cell(arrived[delays.size() / 2], column), R"(\d ?\S*s$)");
     const std::optional<double> unit_ms = has_unit ? 1000 : stated_unit_ms(table, column);
+    if (is_delay && unit_ms) std::erase(table.unread, column);
     for (std::size_t at = 0; at < delays.size(); ++at) {
       const double ms = (delays[at] - usual) * unit_ms.value_or(usual < 0.2 ? 1000 : 1);
-      if (is_delay && unit_ms && ms > kLongestPauseMs) late.push_back(arrived[at]);
-      if ((is_delay && unit_ms) || ms <= kLongestPauseMs || delays[at] < 20 * usual) continue;
+      const double held_ms = is_delay && unit_ms ? (delays[at] - least) * *unit_ms : 0;
+      if (held_ms > kLongestDelayMs) late.push_back(arrived[at]);
+      if (held_ms > 0) clock.held.push_back({arrived[at], held_ms / interval_ms});
+      if ((is_delay && unit_ms) || ms <= kLongestDelayMs || delays[at] < 20 * usual) continue;
       table.refuse(table.describe(column) +
                        " may show a late packet. Head it with its unit, as in `delay_ms`, or add " +
                        vouching_for(table, column),
                    arrived[at]);
     }
+  }
+  for (const auto& [row, wait] : clock.held) {
+    if (trace.packets[row].empty()) continue;
+    std::uint8_t& fate = trace.lost[trace.packets[row].begin];
+    // A longer wait is the sender's own pace, unless the row is among the late ones.
+    if (fate != kLostPacket)
+      fate = std::max(fate, fate_after(std::min(wait * interval_ms, kLongestDelayMs)));
   }
   for (const std::size_t row : late) trace.lost[trace.packets[row].begin] = 1;
   if (!late.empty()) table.note("counting as lost what came over half a second late");
@@ -171,7 +184,7 @@ void refuse_lone_gap(const Table& table, const TraceFile& trace) {
 
 }  // namespace
 
-void replay_by_time(const Table& table, const TraceOptions& options, TraceFile& trace) {
+void replay_by_time(Table& table, const TraceOptions& options, TraceFile& trace) {
   const bool is_numbered = options.format == TraceFormat::kReceivedSeq;
   std::optional<RowClock> clock;
   if (!trace.packets.empty()) {
@@ -186,7 +199,7 @@ void replay_by_time(const Table& table, const TraceOptions& options, TraceFile& 
       unflagged += !is_numbered && packets.empty();
     }
     clock = read_clock(table, rows, trace.lost.size() + unflagged, options, trace.turn);
-    lose_late_packets(table, clock ? clock->late : std::vector<std::size_t>(), trace);
+    mark_delays(table, clock.value_or(RowClock()), options.interval_ms, trace);
   }
   const std::int64_t unsent = clock ? insert_skipped_packets(table, options, *clock, trace) : 0;
   if (!clock) refuse_outages_left_out(table, options);

@@ -84,7 +84,11 @@ bool names_sources(const Table& table, std::size_t column, std::size_t other) {
   const std::size_t rows = table.rows.size();
   if (rows - most < std::max(kFewRows, rows / 50)) return false;
   if (mentions(table.label(other), "locat|gps|gnss|price|ticket|neighbo|\\bnbr")) return false;
-  if (mentions(table.label(other), kSource)) return true;
+  // What the SINR's heading ends in too, such as "(PCell)", names no column's own quantity.
+  const std::string label = table.label(other);
+  const std::size_t tag = std::min(label.find_last_of("(["), label.size());
+  const bool shares_tag = table.label(column).find(label.substr(tag)) != label.npos;
+  if (mentions(shares_tag ? label.substr(0, tag) : label, kSource)) return true;
   const auto time =
       std::ranges::find_if(table.unread, [&](auto at) { return is_named_as_time(table, at); });
   if (time == table.unread.end() || counts.size() > kMostTurns || rows < 4 * kMostTurns)
@@ -259,15 +263,20 @@ SeatMap read_seats_table(const TableFile& file, const std::optional<std::string>
   for (std::size_t row = 0; row < readings.size(); ++row)
     seats.emplace_back(readings[row], table.rows[row].line);
   if (!is_vouched_for(table, column, options)) refuse_stale_readings(table, column, readings);
+  std::string sources, pooling;
   for (const std::size_t other : table.unread) {
     if (counts_seats(table, column, other)) {
       table.ask(table.describe(other) + " may count seats, but each row is one seat",
                 "Repeat each row by its count, or add " + vouching_for(table, other) + ".");
     }
     if (!names_sources(table, column, other)) continue;
-    table.ask(table.describe(other) + " may name another quantity, network or cell in some rows",
-              R"(Pick one with where = { HEADING = "VALUE" }, or pool them with )" +
-                  vouching_for(table, other) + ".");
+    sources += (sources.empty() ? "" : " and ") + table.describe(other);
+    pooling += (pooling.empty() ? "" : ", ") + table.key_of(other) + R"( = "!none")";
+  }
+  if (!sources.empty()) {
+    table.ask(sources + " may name another quantity, network or cell in some rows",
+              R"(Pick one with where = { HEADING = "VALUE" }, or pool them with where = { )" +
+                  pooling + " }.");
   }
 
   std::ranges::stable_sort(seats, std::greater(), [](const auto& seat) { return seat.first; });

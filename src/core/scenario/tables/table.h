@@ -208,7 +208,7 @@ struct Stretch {
 struct TraceFile {
   bool arrived(std::size_t at) const { return !packets[at].empty() && !lost[packets[at].begin]; }
 
-  std::vector<std::uint8_t> lost;  // The replay: 1 for each packet lost. Never empty.
+  std::vector<std::uint8_t> lost;  // The replay: each packet's fate. Never empty.
   std::string column;              // What was read, in words.
   double intervals = 0;            // How long it lasts. 0 for counts without a row.
   RowCounts counts;  // The log's own packets, which are the replay's unless their rate varies.
@@ -235,6 +235,6 @@ TraceFile read_sequence(const Table& table, std::size_t column, const TraceOptio
 TraceFile read_counts(Table& table, const TraceOptions& options);
 // Adds the packets that have no row, as `empty` and `skips` say, and gives each the time that the
 // table's clock shows. Refuses the table where it needs one of those keys.
-void replay_by_time(const Table& table, const TraceOptions& options, TraceFile& trace);
+void replay_by_time(Table& table, const TraceOptions& options, TraceFile& trace);
 
 }  // namespace layercast::inline scenario

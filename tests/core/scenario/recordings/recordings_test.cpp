@@ -2,17 +2,17 @@
 #include <gtest/gtest.h>
 
 #include <functional>
-#include <map>
 
 #include "core/base/error.h"
 #include "core/base/random.h"
 #include "core/scenario/recordings/probe_record.h"
-#include "core/scenario/recordings/recorded_spots.h"
+#include "made_up_captures.h"
 
 namespace layercast {
 namespace {
 
 using namespace std::chrono_literals;
+using namespace made_up;
 using testing::Contains;
 using testing::HasSubstr;
 
@@ -22,11 +22,11 @@ class Recordings : public testing::Test {
  protected:
   // An x for each lost packet, and a dot for each other.
   std::string losses(const std::string& bytes) {
-    const RecordedFile file{"seat", {bytes}};
-    const RecordedSpots spots = read_recordings({&file, 1}, notes);
+    const RecordedSpots spots = spots_in({bytes});
+    notes = spots.notes;
     interval_ms = spots.interval_ms;
     std::string text;
-    for (const std::uint8_t lost : spots.lost.at(0)) text += lost != 0 ? 'x' : '.';
+    for (const std::uint8_t fate : spots.spots.at(0).fates) text += fate == 1 ? 'x' : '.';
     return text;
   }
 
@@ -105,11 +105,12 @@ TEST_F(Recordings, ShareOneIntervalAndKeepASeatThatHeardNothing) {
   const std::string slow = record_of(".x.", 9, {8, 20'000'000});
   const std::string quick = record_of("x..");
   const std::string deaf = record_of("xxxx");
-  const std::vector<RecordedFile> files{{"slow", {slow}}, {"quick", {quick}}, {"deaf", {deaf}}};
-  const RecordedSpots spots = read_recordings(files, notes);
+  const RecordedSpots spots = spots_in({slow, quick, deaf});
   EXPECT_EQ(spots.interval_ms, 10);
-  EXPECT_THAT(spots.lost,
-              testing::ElementsAre(Bytes{0, 0, 1, 1, 0, 0}, Bytes{1, 0, 0}, Bytes(4, 1)));
+  ASSERT_EQ(spots.spots.size(), 3);
+  EXPECT_EQ(spots.spots[0].fates, (Bytes{0, 0, 1, 1, 0, 0}));
+  EXPECT_EQ(spots.spots[1].fates, (Bytes{1, 0, 0}));
+  EXPECT_EQ(spots.spots[2].fates, Bytes(4, 1));
   EXPECT_THAT(refusal(deaf), HasSubstr("no packet of a probe"));
 }
 
@@ -123,63 +124,14 @@ TEST_F(Recordings, NameWhatIsWrongWithARecord) {
   EXPECT_THAT(refusal("1\n2\n"), HasSubstr("needs `format`"));
 }
 
-// The highest byte comes first, which a capture's mark allows.
-std::string number(std::uint64_t value, int bytes) {
-  std::string text;
-  while (bytes-- > 0) text += static_cast<char>(value >> (8 * bytes));
-  return text;
-}
-
-std::string udp(const std::string& payload) {
-  return number(5004, 4) + number(8 + payload.size(), 2) + number(0, 2) + payload;
-}
-
-std::string ipv4(const std::string& payload, std::uint16_t fragment = 0) {
-  return number(0x45000000, 4) + number(fragment, 4) + number(0x01110000, 4) +
-         number(0x0a000001ef010101, 8) + udp(payload);
-}
-
-std::string ipv6(const std::string& payload) {
-  return number(0x6000000000001101, 8) + std::string(32, '\1') + udp(payload);
-}
-
 std::string probe(std::uint64_t turn) {
   return std::string(as_text(probe_datagram({kEvery10Ms, turn, turn}, 60)));
-}
-
-std::string rtp(std::uint64_t sequence, std::uint32_t source = 1) {
-  return number(0x8021, 2) + number(sequence, 2) + number(source, 8);
-}
-
-using Frames = std::multimap<std::uint64_t, std::string>;  // By their microseconds.
-
-std::string pcap(const Frames& frames, int link = 101) {
-  std::string bytes =
-      number(0xa1b2c3d400020004, 8) + number(0, 8) + number(65535, 4) + number(link, 4);
-  for (const auto& [us, frame] : frames) {
-    bytes += number(1'800'000'000 + us / 1'000'000, 4) + number(us % 1'000'000, 4) +
-             number(frame.size(), 4) + number(frame.size(), 4) + frame;
-  }
-  return bytes;
-}
-
-std::string pcapng(const Frames& frames) {
-  const auto block = [](std::uint32_t type, std::string body) {
-    body.resize(round_up(body.size(), 4));
-    return number(type, 4) + number(body.size() + 12, 4) + body + number(body.size() + 12, 4);
-  };
-  std::string bytes = block(0x0a0d0d0a, number(0x1a2b3c4d00010000, 8) + number(~0ULL, 8)) +
-                      block(1, number(101, 2) + number(65535, 6));
-  for (const auto& [us, frame] : frames)
-    bytes += block(6, number(0, 4) + number(us, 8) + number(frame.size(), 4) +
-                          number(frame.size(), 4) + frame);
-  return bytes;
 }
 
 Frames frames_of(std::string_view turns, const std::function<std::string(std::uint64_t)>& frame) {
   Frames frames;
   for (std::uint64_t turn = 0; turn < turns.size(); ++turn) {
-    if (turns[turn] == '.') frames.emplace(10'000 * turn, frame(turn));
+    if (turns[turn] == '.') frames.emplace(10'000 * turn, Frame{frame(turn)});
   }
   return frames;
 }
@@ -192,6 +144,7 @@ TEST_F(Recordings, FindAProbeInACaptureOfAnyUsualLink) {
            {0, number(2, 4)},
            {1, ethernet + number(0x0800, 2)},
            {1, ethernet + number(0x81000005, 4) + number(0x86dd, 2)},
+           {1, ethernet + number(0x9100000581000006, 8) + number(0x0800, 2)},
            {113, std::string(14, '\0') + number(0x0800, 2)},
            {276, number(0x0800, 2) + std::string(18, '\0')}}) {
     const std::string& before = head;
@@ -203,7 +156,7 @@ TEST_F(Recordings, FindAProbeInACaptureOfAnyUsualLink) {
         turns);
   }
   Frames frames = frames_of(turns, [](auto turn) { return ipv4(probe(turn)); });
-  frames.emplace(105'000, ipv4("other traffic"));
+  frames.emplace(105'000, Frame{ipv4("other traffic")});
   EXPECT_EQ(losses(pcapng(frames)), turns + "xxx");
   const std::string whole = pcap(frames);
   EXPECT_EQ(losses(whole.substr(0, whole.size() - 3)), turns);
@@ -213,7 +166,7 @@ TEST_F(Recordings, FindAProbeInACaptureOfAnyUsualLink) {
 TEST_F(Recordings, ReadSteadyRtpAcrossATurnOfItsNumbers) {
   const std::string turns = std::string(30, '.') + "xx.x" + std::string(200, 'x') + "...";
   Frames frames = frames_of(turns, [](auto turn) { return ipv4(rtp(65500 + turn)); });
-  frames.emplace(9'000'000, ipv4(rtp(3, 99)));
+  frames.emplace(9'000'000, Frame{ipv4(rtp(3, 99))});
   EXPECT_EQ(losses(pcap(frames)), turns);
   EXPECT_NEAR(interval_ms, 10, 1e-6);
 }
@@ -223,7 +176,7 @@ TEST_F(Recordings, NameWhatIsWrongWithACapture) {
   const auto sent_at = [](const auto& microseconds) {
     Frames frames;
     for (std::uint64_t turn = 0; turn < 2000; ++turn)
-      frames.emplace(microseconds(turn), ipv4(rtp(turn)));
+      frames.emplace(microseconds(turn), Frame{ipv4(rtp(turn))});
     return pcap(frames);
   };
   EXPECT_THAT(refusal(sent_at([](auto turn) { return turn / 27 * 178'000 + turn % 27 * 20; })),
@@ -235,9 +188,42 @@ TEST_F(Recordings, NameWhatIsWrongWithACapture) {
       HasSubstr("2 RTP streams"));
   EXPECT_THAT(refusal(pcap(frames_of(turns, [](auto turn) { return ipv4(probe(turn), 0x2000); }))),
               HasSubstr("fragments"));
-  EXPECT_THAT(refusal(pcap({{0, ipv4("other traffic")}})), HasSubstr("neither"));
-  EXPECT_THAT(refusal(pcap({{0, ""}}, 127)), HasSubstr("monitor mode"));
+  EXPECT_THAT(refusal(pcap({{0, Frame{ipv4("other traffic")}}})), HasSubstr("neither"));
+  EXPECT_THAT(refusal(pcap({{0, Frame{}}}, 127)), HasSubstr("monitor mode"));
   EXPECT_THAT(refusal(pcap({}).substr(0, 9)), HasSubstr("damaged capture"));
+}
+
+TEST_F(Recordings, NeverMergeOrMixStreams) {
+  const std::string turns(400, '.');
+  const auto rtp_to = [&](std::uint32_t to) {
+    return frames_of(turns, [&](auto turn) { return ipv4(rtp(turn), 0, to); });
+  };
+  const std::string venue = pcap(rtp_to(0xef010101)), call = pcap(rtp_to(0xc0000207));
+  const std::string probed = pcap(frames_of(turns, [](auto turn) { return ipv4(probe(turn)); }));
+  for (const std::string& first : {venue, probed, record_of(turns)}) {
+    const auto read = [&] { spots_in({first, call}); };
+    EXPECT_THAT(read, testing::ThrowsMessage<BadInput>(HasSubstr("to 192.0.2.7 port 5004, but")));
+    // What that refusal's command leaves.
+    EXPECT_THAT(spots_in({pcap({}), first}).spots.front().fates, testing::Each(1));
+  }
+  EXPECT_THAT(spots_in({venue}).notes, Contains(HasSubstr("from 10.0.0.1 to 239.1.1.1 port 5004")));
+
+  Frames both = rtp_to(0xef010101);
+  both.merge(rtp_to(0xef010201));
+  EXPECT_THAT(refusal(pcap(both)), HasSubstr("dst host 239.1.2.1"));
+  Frames sent = rtp_to(0xef010101);
+  for (auto& [us, frame] : sent) frame.is_outgoing = true;
+  EXPECT_THAT(refusal(cooked_pcap(sent)), HasSubstr("only as it leaves"));
+}
+
+TEST_F(Recordings, RefuseRtpWhoseSenderStartsAgain) {
+  const std::string turns(1500, '.');
+  for (const int again : {0, 900, 20'000, 50'000}) {
+    const auto frame = [&](auto turn) {
+      return ipv4(rtp(turn < 1000 ? turn : turn - 1000 + again));
+    };
+    EXPECT_THAT(refusal(pcap(frames_of(turns, frame))), HasSubstr("starts again")) << again;
+  }
 }
 
 }  // namespace

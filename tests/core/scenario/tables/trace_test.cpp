@@ -72,7 +72,7 @@ class Traces : public testing::Test {
     try {
       const TraceFile trace = read_trace_table({text, "walk.txt", notes_}, options);
       std::string digits;
-      for (const std::uint8_t lost : trace.lost) digits += lost != 0 ? '1' : '0';
+      for (const std::uint8_t lost : trace.lost) digits += lost == kLostPacket ? '1' : '0';
       return digits;
     } catch (const BadInput& error) {
       return error.what();
