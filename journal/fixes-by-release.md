@@ -11,6 +11,12 @@ Besides those of the changelog:
 - `import` also refuses a cut frame after a copy into another container.
 - A trace under `shared_fades` needs fewer slots with many sizes, and a layer that only just fits under drift is sent.
 - A fault whose results are missing costs "not known" (`results_missing`), where it cost "nothing".
+- On Wi-Fi, a strict `plan_for` or a large `budget` no longer hides a slower rate that fits.
+- A new copy of a run whose plans were dropped keeps its verdict, and `run` no longer hangs on a busy machine once its reports are in.
+- A host with a full disk no longer slows down. A damaged table definition in a stored run is told as damage.
+- With signed layers, a decoder holds at most about 260 MiB of unverified packets. `receive --http` serves 512 downloads at once.
+- Only one capture is in memory at a time, and headings that end in "(PCell)" are read.
+- Sweeps hide a series by keyboard too, and name it in saved figures. The report gives the share without the excuse, and `explain` says when a phone is outside coverage.
 - The verdict of a large crowd is counted on many threads.
 - The report marks moves and gives each layer's SINR. A sweep names streams, crosses out infeasible points, and hides a series on a click.
 

@@ -7,6 +7,13 @@ each first. Where a fix left something over, the end of its file says what.
 
 - [Z2301](bugs/Z2301-a-full-stand-in-leaves-a-few-guests-out.md): After the whole loss that `run` left room for, a full stand-in can leave a few of its guests unplayed for ten segments
 
+## Operating a cluster
+
+- [N207](bugs/N207-status-misses-a-towers-full-disk.md): `status` says that a run could start while the only tower cannot write
+- [N208](bugs/N208-previews-are-all-in-memory.md): `report` holds every stored preview in memory
+- [N209](bugs/N209-add-hosts-replaces-keys.md): `add-hosts` on an older `cluster.toml` replaces a host's keys in silence
+- [Z2302](bugs/Z2302-paused-with-no-witness.md): On 1,000 machines, 121 outcomes were `paused` with no witness
+
 ## A late verdict
 
 - [Z101](bugs/Z101-replays-delay-a-large-verdict.md): Replays run on the operator's cores alone, so a large crowd that loses more hosts than stand-ins have room for waits minutes for its verdict
