@@ -32,6 +32,7 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Left over from fixes
 
+- [Q816](bugs/Q816-refusals-with-a-false-cause.md): `send` gives a scrambled stream a false cause
 - [V355](bugs/V355-host-begins-in-the-past.md),
   [V414](bugs/V414-kill-before-the-correction.md),
   [V268](bugs/V268-even-fades-slow-a-refusal.md)
