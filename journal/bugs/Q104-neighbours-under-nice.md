@@ -13,6 +13,12 @@ Where hosts share cores, the probe counts all time at a lowered priority as thei
 
 [A claim lapses on what was played](../decisions/claims-lapse.md). Phones are now out for one segment. The probe is still blind to it, so that segment is missed, and both scripts' short runs are `broken`.
 
+## What is left
+
+The script of Q203 passed in two runs of three. In the third, `--fit` chose 90,500 phones and not 63,000. The host that failed first had all its phones moved, and the second kept missing.
+2,011 of the first one's phones were also out for up to four segments. That was not traced. It looks as if the stand-ins offered less room than sizing had found, and the first host took it all.
+Nothing takes room back from one lapsed claim to share it with a later one.
+
 ## Test
 
 Case Q204, and the mishap `ATenthSlowUnseen`.
