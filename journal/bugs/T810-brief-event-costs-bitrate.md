@@ -9,5 +9,4 @@ Found by: an independent tester, who is a model. Its test is case T810 of `tests
 - Cause: `settled_for_events` also fixes the unpromised layers' modes, which were picked on the event's channel.
 - Fix: those layers take the modes of the part that is on air longest.
 - Cost: a search for that part's own bearers. Where no part dominates, another mode may carry more.
-- Left: the span is the whole run's, so an event that needs short packets costs the other segments their headers. In this case that is 1,924 kbit/s against 1,992
-  with no event, in packets of 3. At 673c98f4 it was 1,929 against 1,956, since the calm plan had a worse bearer. The case now holds both to one span, and so does not see that cost.
+- Left: [N701](N701-an-events-span-costs-the-whole-run.md).

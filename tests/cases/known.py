@@ -1,6 +1,7 @@
 """The bugs that are open. Their tests are expected to fail."""
 
 OPEN = {
+    "N701",
     "Q706",
     "KB34",
     "N202",

@@ -10,21 +10,17 @@ from cases.harness.tables import record, sum_up
 from cases.marks import case
 
 
-@case("T810")
-def test_a_planned_event_costs_no_bitrate_long_before_it():
-    """The event needs packets of one slot, so both runs have those.
-
-    With --control, it is not planned.
-    """
-    calm = """
-carrier = { standard = "lte-broadcast", mhz = 10, mcs = [4, 9, 14, 20], packet_slots = 1 }
+def keep_the_bitrate_long_before_an_event(span):
+    """With --control, it is not planned."""
+    calm = f"""
+carrier = {{ standard = "lte-broadcast", mhz = 10, mcs = [4, 9, 14, 20]{span} }}
 video.layer_kbps = [300, 1000, 2000]
 [[group]]
 name = "stands"
 phones = 2000
 target_layer = 1
 sinr_db = [12, 28]
-fading = { doppler_hz = 2 }
+fading = {{ doppler_hz = 2 }}
 """
     event = f"""
 [[event]]
@@ -43,6 +39,16 @@ planned = {"false" if CONTROL else "true"}
 
     without, with_event = early_kbps(calm), early_kbps(calm + event)
     conclude(with_event >= 0.97 * without, f"{with_event} kbit/s, and {without} with no event")
+
+
+@case("T810")
+def test_a_planned_event_costs_no_bitrate_long_before_it():
+    keep_the_bitrate_long_before_an_event(", packet_slots = 1")
+
+
+@case("N701")
+def test_nor_does_it_where_the_planner_chooses_the_span():
+    keep_the_bitrate_long_before_an_event("")
 
 
 @case("T718")
