@@ -40,7 +40,7 @@ def renditions(tmp_path: Path) -> list[Path]:
     ]
 
 
-@pytest.mark.needs(clock=True)
+@pytest.mark.needs(faults=True)
 @pytest.mark.parametrize("signed", ["packet", "layer"])
 def test_the_output_is_the_input_frame_for_frame_through_changes_of_quality(
     studio: Studio, renditions: list[Path], signed: str
@@ -65,7 +65,7 @@ def test_the_output_is_the_input_frame_for_frame_through_changes_of_quality(
     assert sound(studio.folder / "out.ts") == sound(renditions[0])
 
 
-@pytest.mark.needs(clock=True)
+@pytest.mark.needs(faults=True)
 def test_a_killed_sender_goes_on_with_new_numbers_and_the_same_receiver(
     studio: Studio, renditions: list[Path]
 ) -> None:
@@ -114,7 +114,7 @@ def test_a_segment_that_is_too_large_keeps_its_lowest_rendition(
     assert "Raise coding.packets" in told and "Left out (too large): 15 pictures" in told
 
 
-@pytest.mark.needs(clock=True)
+@pytest.mark.needs(faults=True)
 def test_what_a_live_encoder_gives_at_its_end_is_all_sent_but_a_long_rush_is_not(
     studio: Studio, tmp_path: Path
 ) -> None:
@@ -317,7 +317,7 @@ return video.played.start(0) - video.buffered.start(0);
 """
 
 
-@pytest.mark.needs(clock=True)
+@pytest.mark.needs(faults=True)
 @pytest.mark.parametrize(
     "before, muxdelay",
     [("", 1.2), ("delete window.MediaSource", 0.7)],
@@ -360,7 +360,7 @@ def test_a_browser_plays_the_page_through_changes_of_quality(
 SHOWN = 'return document.querySelector("video").getVideoPlaybackQuality().totalVideoFrames'
 
 
-@pytest.mark.needs(clock=True)
+@pytest.mark.needs(faults=True)
 def test_the_page_plays_on_after_a_restart_of_the_receiver_and_tells_of_the_end(
     studio: Studio, browser: Browser, tmp_path: Path
 ) -> None:
@@ -398,7 +398,7 @@ def test_the_page_plays_on_after_a_restart_of_the_receiver_and_tells_of_the_end(
             receiver.wait()
 
 
-@pytest.mark.needs(clock=True)
+@pytest.mark.needs(faults=True)
 def test_a_segment_that_the_player_did_not_take_is_a_miss(studio: Studio, tmp_path: Path) -> None:
     """Its reader has gone before the first."""
     video = encode(tmp_path / "in.ts", 2, "-s", "160x90", "-crf", 40)

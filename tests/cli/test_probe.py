@@ -24,7 +24,7 @@ target_layer = 1
 """
 
 
-@pytest.mark.needs(clock=True)
+@pytest.mark.needs(faults=True)
 def test_a_record_has_the_losses_of_the_way_and_none_after_the_probe_ends(
     layercast: Program, studio: Studio, tmp_path: Path
 ) -> None:
@@ -112,7 +112,7 @@ def test_a_seat_hears_only_its_own_interface(
     assert heard == [heard_on]
 
 
-@pytest.mark.needs(clock=True)
+@pytest.mark.needs(faults=True)
 def test_what_the_senders_link_refuses_is_lost(layercast: Program, tmp_path: Path) -> None:
     script = """record seat udp://239.1.1.1:5004
         "$0" probe send udp://239.1.1.1:5004 --interface air 2> sender.log &
