@@ -141,6 +141,8 @@ They follow a packet from its plan to the verdict.
 | [An early start](decisions/early-start.md) | Sending a segment while it is being filmed, and [NORM beside it](measurements/norm.md) |
 | [Live video](decisions/live.md) | How it is cut, fitted, paced and played |
 | [Probes](decisions/probe.md) | Measuring a venue, and reading records and captures |
+| [The demuxer](decisions/live-demuxer.md) | Why `send` reads the video's syntax itself, and what libavformat would cost |
+| [Claims that lapse](decisions/claims-lapse.md) | How a host's claim is taken back, and how it wins its seats again |
 | [Guest receivers](decisions/guest-receivers.md) | How a host plays other hosts' phones without costing its own |
 | [Counting guests](decisions/counting-guests.md) | What a verdict means once others have played a host's phones |
 | [Cohorts](decisions/cohorts.md) | Spreading the phones' work over the segment |
@@ -197,6 +199,8 @@ They follow a packet from its plan to the verdict.
 
 | Page | About |
 |---|---|
+| [Outside tests of 673c98f4](checks/testers-of-673c98f4.md) | Six testers' finds and leads, before and after the first fixes |
+| [Loosened tests](checks/loosened-tests.md) | Which changed tests of 0.8.0 got weaker, and which are restored |
 | [Checked tests](checks/checked-tests.md) | Whether changes to tests lost strength, and what was restored |
 | [The check of 0.4](checks/cluster-check-0.4.md) | The fault schedules and a whole match, checked from outside on one machine |
 | [The last check of 0.5](checks/final-check-0.5.md) | [the promises](checks/final-check/promises.md), checked from outside for the [cluster](checks/final-check/cluster.md), the [planner and files](checks/final-check/planner-and-files.md) and [operations](checks/final-check/operations.md), and the [original scripts](checks/final-check/original-scripts.md) of earlier bugs |
@@ -230,6 +234,9 @@ These are failed attempts at bugs:
 | Patch | Tried | For |
 |---|---|---|
 | [Any asker](patches/confirmed-deadlines-any-asker.patch) | A tower gives a reading that only members beside it second to any asker elsewhere | [O60](bugs/O60-two-machine-back-end.md) |
+| [A larger sample](patches/hopeless-by-the-larger-sample.patch) | A layer is called hopeless by a table with more paths | [Q513](bugs/Q513-hopeless-by-a-small-sample.md) |
+| [A back-off](patches/repeats-back-off.patch) | Phones that are played again wait longer each time | [Q604](bugs/Q604-retries-feed-the-overload.md) |
+| [libavformat](patches/live-libavformat.patch) | FFmpeg's demuxer and parsers | [The demuxer](decisions/live-demuxer.md) |
 | [Levelling](patches/stand-ins-levelling.patch) | A collector moves guests from full stand-ins to idler ones | [Z1500](bugs/Z1500-stand-ins-offer-less-than-sizing-counts.md) |
 | [Other yardsticks](patches/other-yardsticks.patch), [logged readings](patches/log-readings.patch) | Other fixed work as a measure of a core's speed | [Z1603](bugs/Z1603-a-host-that-reads-too-fast-keeps-its-phones.md) |
 | [Quick looks after a wait](patches/quick-looks-after-a-wait.patch), [three cores](patches/v470-on-three-cores.patch) | A host looks often once it gets its run, or the case gets more CPU | [V470's margin](measurements/margins-of-0.8.md) |

@@ -7,6 +7,24 @@ each first. Where a fix left something over, the end of its file says what.
 
 - [Z2301](bugs/Z2301-a-full-stand-in-leaves-a-few-guests-out.md): After the whole loss that `run` left room for, a full stand-in can leave a few of its guests unplayed for ten segments
 
+## Plans that may be too small
+
+- [KB15](bugs/KB15-thresholds-are-estimates.md): The MCS thresholds and EESM's beta are estimates, and can make a plan too small
+- [KB19](bugs/KB19-a-target-with-no-repair-is-not-listed.md): With `shed_peaks`, a target with no repair packets can reach nobody, and not be listed as shed
+
+## Crowds near the limit
+
+- [KB21](bugs/KB21-accepted-crowds-near-the-limit.md): A crowd near the largest that `run` accepts can miss deadlines
+- [KB22](bugs/KB22-out-for-a-third-segment.md): Phones can be out for three to five segments if their stand-in fails as it takes over, or if collectors restart or lag
+- [KB23](bugs/KB23-a-noisy-probe-moves-phones.md): The speed probe is noisy, so a calm match can move phones
+- [KB25](bugs/KB25-very-short-segments.md): With segments of 76 ms or less, a lane can starve a receiver, and a restart can take three segments
+- [KB26](bugs/KB26-handshakes-starve-phones.md): Handshakes can still starve phones
+- [KB27](bugs/KB27-long-matches-lack-stand-ins.md): Only one size of the long matches runs with stand-ins
+- [KC2](bugs/KC2-guests-starve-a-neighbour.md): A host's guests can starve the phones of another host on its machine
+- [KC4](bugs/KC4-beats-wait-behind-reports.md): Beats wait behind reports, so a collector that catches up can take sound hosts for lost
+- [KC5](bugs/KC5-scrubbing-delays-acknowledgements.md): A collector's scrub may delay its acknowledgements
+- [KB37](bugs/KB37-collectors-at-five-thousand-hosts.md): At 5,000 hosts, a collector and the operator would each need several cores
+
 ## Operating a cluster
 
 - [N207](bugs/N207-status-misses-a-towers-full-disk.md): `status` says that a run could start while the only tower cannot write
@@ -46,7 +64,7 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Leads
 
-Testers saw most of these once, or only read them. None has been traced. The [last tests](checks/tests-of-11b067f0/) list more.
+Testers saw most of these once, or only read them. None has been traced. The [last tests](checks/testers-of-673c98f4.md#leads) and [earlier ones](checks/tests-of-11b067f0/) list more.
 
 - A run of 532,000 phones that lost all collectors and both towers [missed 36,135 deadlines](checks/promise-check-0.8.md#the-method), and was not judged.
 - With five million phones, the slowest 1% of acknowledgements [take about a second](measurements/trials-0.8-again.md).

@@ -5,6 +5,15 @@ A model checked these changes, and wrote none of them. It read the history and t
 
 A fault test's limits, timing, workload and seed may not be changed to make it pass, and a wrong test is replaced with one as strict. Other tests are held to the same rule here.
 
+## What has been done since
+
+| Test | Now |
+|---|---|
+| The bitrate | Restored in c3321bee. One figure of an old plan is 3,311 kbit/s, for 3,312. A layer of Kestrel Arena is dense again near its smallest budget. |
+| The law's grid, the quiet storms, the dealer's 72% and KA10 with stand-ins | Restored in 8972b22b, and they pass. Only the plain build checks the law from 180 sources on. |
+| T810 | Its old form is the open bug [N701](../bugs/N701-an-events-span-costs-the-whole-run.md). |
+| [The matches](../patches/restore-matches-stand-ins.patch), [Y17 and Z600](../patches/restore-Y17-Z600.patch), [V101](../patches/restore-V101.patch), [a harsher strike](../patches/restore-harsh-strike.patch) | **Not restored.** These patches have not been run. |
+
 ## Weaker, and to be restored
 
 | Test and change | Evidence | To do, and what we expect |
