@@ -173,6 +173,7 @@ They follow a packet from its plan to the verdict.
 
 | Page | About |
 |---|---|
+| [The cost of the fixes](measurements/cost-of-the-fixes.md) | A phone's time against e09af1e2 |
 | [Where the time goes](measurements/where-time-goes.md) | Five million phones on 240 cores, beside the hardware's limit |
 | [Baseline](measurements/baseline.md) | The version that later ones are measured against |
 | [Costs since 0.6.0](measurements/costs-0.7.md) | What the fixes cost in time, slots and crowds |
