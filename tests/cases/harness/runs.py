@@ -129,7 +129,9 @@ class Run(Command):
     def result(self):
         """The verdict's object, once it has ended."""
         need(self.wait() in (0, 1), f"the run failed: {self.said[-400:]}")
-        margins.note("segments to resume", self.json.get("slowest_resume") or 0, 2)
+        # A slower one is in the verdict, and many cases provoke it.
+        if (resumed := self.json.get("slowest_resume") or 0) <= 2:
+            margins.note("segments to resume", resumed, 2)
         return self.json
 
     def counts(self, *wanted):
