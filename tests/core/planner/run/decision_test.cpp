@@ -27,11 +27,12 @@ TEST(Hint, SurvivesAsTextExactly) {
 TEST(Hint, SurvivesHoweverManyGroupsHaveSlack) {
   bool none_bound = false;
   for (std::uint32_t groups = 1; groups <= 8; ++groups) {
-    Scenario scenario = one_group(std::vector<std::uint32_t>(groups, 10), {}, 200);
+    Scenario scenario = one_group({20, 40}, {}, 200);
+    scenario.groups.front().phones = 10;
+    scenario.groups.front().target_layer = 1;
     scenario.groups.resize(groups, scenario.groups.front());
     for (std::uint32_t index = 0; index < groups; ++index) {
       scenario.groups[index].name = "block-" + std::to_string(index);
-      scenario.groups[index].target_layer = index + 1;
       scenario.groups[index].first_phone = index * scenario.groups[index].phones;
     }
     const Planner planner(scenario);
