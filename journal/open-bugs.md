@@ -32,6 +32,17 @@ each first. Where a fix left something over, the end of its file says what.
 - [N209](bugs/N209-add-hosts-replaces-keys.md): `add-hosts` on an older `cluster.toml` replaces a host's keys in silence
 - [Z2302](bugs/Z2302-paused-with-no-witness.md): On 1,000 machines, 121 outcomes were `paused` with no witness
 
+## Live video
+
+- [N303](bugs/N303-slides-pass-for-a-stop.md): At under four pictures a second, a rendition that is one picture behind never goes
+- [N312](bugs/N312-timeout-within-a-long-segment.md): `receive --timeout` ends a healthy broadcast of long segments
+- [N316](bugs/N316-a-hole-costs-the-picture-before.md): A lost datagram costs the whole picture before it
+- [N602](bugs/N602-pcm-loses-its-registration.md): The PCM sound of a camera or a Blu-ray cannot be played
+- [N604](bugs/N604-parameter-sets-in-their-own-packet.md): Parameter sets in a PES packet of their own cost the first GOP
+- [N605](bugs/N605-untimed-pictures-go-uncounted.md): Where few pictures have a PTS, one lost packet drops 25 and counts 2
+- [N608](bugs/N608-a-cut-picture-goes-as-whole.md): A picture whose last datagram is lost goes on air as whole
+- [N611](bugs/N611-padding-holds-the-last-gop.md): If a multiplexer pads on after the pictures end, the last second is lost and not counted
+
 ## A late verdict
 
 - [Z101](bugs/Z101-replays-delay-a-large-verdict.md): Replays run on the operator's cores alone, so a large crowd that loses more hosts than stand-ins have room for waits minutes for its verdict
@@ -50,7 +61,6 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Left over from fixes
 
-- [Q816](bugs/Q816-refusals-with-a-false-cause.md): `send` gives a scrambled stream a false cause
 - [V355](bugs/V355-host-begins-in-the-past.md),
   [V414](bugs/V414-kill-before-the-correction.md),
   [V268](bugs/V268-even-fades-slow-a-refusal.md)

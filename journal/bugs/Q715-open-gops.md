@@ -1,15 +1,13 @@
-# Q715: open GOPs gave wrong pictures after each miss, without a word
+# Q715: Open GOPs give wrong pictures after each miss
 
-Status: fixed
+Status: open
 
 Found by: an independent tester, a model.
 
 **How it showed.** 8 of 200 pictures were wrong after two misses.
 
-**Cause.** `send` did not check what the manual asks for.
+**Cause.** The first pictures of an open GOP rest on the one before. Since 673c98f4 `send` warns of such input, which the manual excludes, but it still goes.
 
-**Fix.** In 673c98f4, it warns of them with the options that close them. Such input still goes, and its first pictures after a miss are still wrong.
+**A fix to try.** After a gap or a change of rendition, leave out the pictures that are shown before the key frame, and count them. It was not tried.
 
-**Cost.** None that was measured.
-
-**Test.** `Cutting.NamesTheCureForOpenGops`.
+**Test.** The case in tests/cases/live/test_reception.py.

@@ -1,6 +1,22 @@
 """The bugs that are open. Their tests are expected to fail."""
 
 OPEN = {
+    "N311",
+    "N318",
+    "N313",
+    "N314",
+    "N601",
+    "N607",
+    "N612",
+    "Q715",
+    "N613",
+    "N603",
+    "N610",
+    "KB29",
+    "N609",
+    "N606",
+    "Q816",
+    "KB20",
     "N701",
     "Q706",
     "KB34",

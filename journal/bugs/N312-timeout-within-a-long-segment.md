@@ -1,0 +1,11 @@
+# N312: `receive --timeout` ends a healthy broadcast of long segments
+
+Status: open, with no case
+
+Found by: an independent tester, a model.
+
+**How it showed.** With segments of 6 s, ample FEC and `--timeout 5`, it ended after the first.
+
+**Cause.** Only a packet whose signature was checked showed life, and the decoder checks none that it does not need.
+
+**Fix.** None has passed its tests yet.
