@@ -1,6 +1,6 @@
 # N602: The PCM sound of a camera or a Blu-ray cannot be played
 
-Status: open, with no case
+Status: fixed
 
 Found by: an independent tester, a model.
 
@@ -8,4 +8,8 @@ Found by: an independent tester, a model.
 
 **Cause.** A private stream type means what its program's registration says, and that was not passed on. Such input was refused before de27dab2.
 
-**Fix.** None has passed its tests yet.
+**Fix.** A track of a private type carries its program's registration, and the receiver writes that into its PMT.
+
+**Cost.** Five bytes a segment for each such track. Older receivers ignore them.
+
+**Test.** `TransportStream.KeepsTheRegistrationOfAPrivateTrack`.

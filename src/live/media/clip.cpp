@@ -86,6 +86,7 @@ Bytes packed_clip(const Clip& clip) {
     wire::PackedClip::Track& packed = *message.add_tracks();
     packed.set_type(track.type);
     packed.set_descriptors(std::string(as_text(track.descriptors)));
+    packed.set_registration(track.registration);
   }
   for (const MediaUnit& unit : clip.units) {
     wire::PackedClip::Unit& packed = *message.add_units();
@@ -117,7 +118,8 @@ std::optional<Clip> unpacked_clip(ByteView bytes) {
             .length = as_timestamp(MediaTime(message.length()))};
   for (const wire::PackedClip::Track& track : message.tracks()) {
     if (track.descriptors().size() > kMaxDescriptorBytes) return std::nullopt;
-    clip.tracks.push_back({static_cast<std::uint8_t>(track.type()), bytes_in(track.descriptors())});
+    clip.tracks.push_back({static_cast<std::uint8_t>(track.type()), bytes_in(track.descriptors()),
+                           track.registration()});
   }
   if (clip.tracks.empty() || clip.tracks.size() > kMaxTracks) return std::nullopt;
   for (const wire::PackedClip::Unit& unit : message.units()) {

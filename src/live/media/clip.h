@@ -31,6 +31,8 @@ inline constexpr std::size_t kMaxDescriptorBytes = 120;
 struct MediaTrack {
   std::uint8_t type = 0;  // MPEG's stream_type, which names the codec.
   Bytes descriptors;
+  // For a private type, whose it is by its program's table, such as "HDMV". Else 0.
+  std::uint32_t registration = 0;
 
   bool operator==(const MediaTrack&) const = default;
 };

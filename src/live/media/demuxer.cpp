@@ -24,6 +24,17 @@ MediaTime timestamp_at(ByteView bytes, std::size_t at) {
                    number_at(bytes, at + 1, 16) >> 1 << 15 | number_at(bytes, at + 3, 16) >> 1);
 }
 
+// 0 for none.
+std::uint32_t registration_in(ByteView descriptors) {
+  for (std::size_t at = 0; at + ts::kRegistrationBytes <= descriptors.size();
+       at += 2 + descriptors[at + 1]) {
+    if (descriptors[at] != ts::kRegistrationTag || descriptors[at + 1] < 4) continue;
+    const std::uint32_t high = number_at(descriptors, at + 2, 16);
+    return high << 16 | number_at(descriptors, at + 4, 16);
+  }
+  return 0;
+}
+
 void append(Bytes& bytes, ByteView more) { bytes.insert(bytes.end(), more.begin(), more.end()); }
 
 // RFC 3550, 5.1, around whole packets as in RFC 2250. Other bytes stay as they are.
@@ -150,10 +161,13 @@ void Demuxer::read_pmt(std::uint16_t program, ByteView body) {
   std::vector<MediaTrack> tracks(1);
   std::vector<Lane> lanes(1);
   std::string left_out;
-  for (std::size_t at = kHeadBytes + number_at(body, 2, 12); at + kEntryBytes <= body.size();) {
+  const std::size_t first_entry = std::min(kHeadBytes + number_at(body, 2, 12), body.size());
+  const std::uint32_t registration = registration_in(body.first(first_entry).subspan(kHeadBytes));
+  for (std::size_t at = first_entry; at + kEntryBytes <= body.size();) {
     const std::size_t length = number_at(body, at + 3, 12);
     if (at + kEntryBytes + length > body.size()) return;
     MediaTrack track{.type = body[at]};
+    if (track.type >= ts::kFirstPrivateType) track.registration = registration;
     const Lane lane{.pid = number_at(body, at + 1, 13)};
     if (length <= kMaxDescriptorBytes)
       append(track.descriptors, body.subspan(at + kEntryBytes, length));

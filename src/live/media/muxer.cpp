@@ -83,7 +83,13 @@ void Muxer::write_tables(const std::vector<MediaTrack>& tracks) {
 
   Bytes program;
   put(program, kAbovePid | kFirstTrackPid, 2);  // The pictures carry the clock.
-  put(program, kAboveLength, 2);
+  const auto registered =
+      std::ranges::find_if(tracks, [](const MediaTrack& one) { return one.registration != 0; });
+  put(program, kAboveLength | (registered == tracks.end() ? 0 : ts::kRegistrationBytes), 2);
+  if (registered != tracks.end()) {
+    put(program, ts::kRegistrationTag << 8 | 4, 2);
+    put(program, registered->registration, 4);
+  }
   for (std::size_t track = 0; track < tracks.size(); ++track) {
     lanes_[track].pid = kFirstTrackPid + track;
     put(program, tracks[track].type, 1);

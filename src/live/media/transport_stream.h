@@ -33,6 +33,11 @@ inline constexpr std::uint8_t kPatId = 0;
 inline constexpr std::uint8_t kPmtId = 2;
 inline constexpr std::size_t kCrcBytes = 4;
 
+// The descriptor that says whose private stream types a program has, and the first such type.
+inline constexpr std::uint8_t kRegistrationTag = 5;
+inline constexpr std::size_t kRegistrationBytes = 6;
+inline constexpr std::uint8_t kFirstPrivateType = 0x80;
+
 // A PES header: the bytes up to its length, those up to its timestamps, and its flags for them.
 inline constexpr std::size_t kPesStartBytes = 6;
 inline constexpr std::size_t kPesFixedBytes = 9;

@@ -74,6 +74,15 @@ TEST(TransportStream, HoldsTheLargestTable) {
               ElementsAre(clip.tracks));
 }
 
+TEST(TransportStream, KeepsTheRegistrationOfAPrivateTrack) {
+  Clip clip = made_up_clip({});
+  clip.tracks[1] = {.type = 0x80, .registration = 0x48444d56};
+  EXPECT_EQ(unpacked_clip(packed_clip(clip)), clip);
+  const Bytes stream = transport_stream_of({clip});
+  EXPECT_NE(as_text(stream).find("\xf0\x06\x05\x04HDMV"), std::string_view::npos);
+  EXPECT_THAT(only<std::vector<MediaTrack>>(Demuxer().push(stream)), ElementsAre(clip.tracks));
+}
+
 TEST(TransportStream, ALostPacketCostsOneUnitAndARepeatedOneNothing) {
   const Clip clip = made_up_clip({});
   const Bytes stream = transport_stream_of({clip});
