@@ -1,6 +1,6 @@
 # N604: Parameter sets in a PES packet of their own cost the first GOP
 
-Status: open, with no case
+Status: fixed
 
 Found by: an independent tester, a model.
 
@@ -8,4 +8,8 @@ Found by: an independent tester, a model.
 
 **Cause.** Since de27dab2, a picture took only the times of the packet in which its first byte was.
 
-**Fix.** None has passed its tests yet.
+**Fix.** A picture whose own packet has no times takes those of a packet that begins with another of its headers, or with its first slice.
+
+**Cost.** None that is known.
+
+**Test.** `OtherMuxer.GivesItsParameterSetsAPacketWithNoTime` in tests/live/send/other_muxers_test.cpp.

@@ -40,6 +40,11 @@ void PictureReader::read_piece(std::size_t at, std::vector<Demuxed>& found) {
   if (piece.role == PieceRole::kOther || (piece.role == PieceRole::kLaterSlice && !head_)) return;
   if (!head_) head_ = head_from(at);
   head_->pieces.push_back(at);
+  // Some muxers put the headers in a packet of their own, and time only the next.
+  for (PacketStart& packet : packets_) {
+    if (head_->opens_packet && !head_->times && begins_with(packet, at))
+      head_->times = std::exchange(packet.times, std::nullopt);
+  }
   if (piece.role < PieceRole::kFirstSlice) return;
   const Head head = *std::exchange(head_, std::nullopt);
   begin_picture(head, piece.kind, found);
@@ -50,11 +55,15 @@ PictureReader::Head PictureReader::head_from(std::size_t start_code) {
   Head head{.at = start_code > 0 && bytes_[start_code - 1] == 0 ? start_code - 1 : start_code};
   for (; !packets_.empty() && packets_.front().at <= start_code; packets_.pop_front()) {
     head.times = packets_.front().times;
-    const std::size_t at = packets_.front().at;
-    if (std::all_of(&bytes_[at], &bytes_[start_code], [](std::uint8_t byte) { return byte == 0; }))
-      head.at = at;
+    head.opens_packet = begins_with(packets_.front(), start_code);
+    if (head.opens_packet) head.at = packets_.front().at;
   }
   return head;
+}
+
+bool PictureReader::begins_with(const PacketStart& packet, std::size_t start_code) const {
+  return packet.at <= start_code && std::all_of(&bytes_[packet.at], &bytes_[start_code],
+                                                [](std::uint8_t byte) { return byte == 0; });
 }
 
 // The last of the head's pieces is the slice.

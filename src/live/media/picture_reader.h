@@ -61,10 +61,12 @@ class PictureReader {
     std::size_t at = 0;
     std::optional<Timestamps> times;
     std::vector<std::size_t> pieces;
+    bool opens_packet = false;
   };
 
   void read_piece(std::size_t at, std::vector<Demuxed>& found);
   Head head_from(std::size_t start_code);
+  bool begins_with(const PacketStart& packet, std::size_t start_code) const;
   void begin_picture(const Head& head, PictureKind kind, std::vector<Demuxed>& found);
   void remember(ParameterName name, ByteView set);
   std::optional<Timestamps> times_of(const Head& head, bool is_key);

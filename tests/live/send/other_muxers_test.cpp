@@ -194,6 +194,16 @@ TEST_F(OtherMuxer, CutsItsPacketsAnywhereAndTimesFewPictures) {
   }
 }
 
+TEST_F(OtherMuxer, GivesItsParameterSetsAPacketWithNoTime) {
+  write([&](int, MediaUnit& unit) {
+    if (!unit.is_key) return;
+    const auto slice = unit.bytes.begin() + std::ssize(kDelimiter) + std::ssize(kParameterSets);
+    write_pes(0, std::nullopt, Bytes(unit.bytes.begin(), slice));
+    unit.bytes.erase(unit.bytes.begin(), slice);
+  });
+  expect_all();
+}
+
 TEST_F(OtherMuxer, ChangesItsTracksWithinAGop) {
   write([&](int number, MediaUnit&) {
     if (number == 30) write_table(0x1000, pmt({{0x81, 2}, {0x1b, 0}, {0x0f, 1}}));
