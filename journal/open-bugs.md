@@ -37,7 +37,6 @@ each first. Where a fix left something over, the end of its file says what.
 - [N303](bugs/N303-slides-pass-for-a-stop.md): At under four pictures a second, a rendition that is one picture behind never goes
 - [N312](bugs/N312-timeout-within-a-long-segment.md): `receive --timeout` ends a healthy broadcast of long segments
 - [N316](bugs/N316-a-hole-costs-the-picture-before.md): A lost datagram costs the whole picture before it
-- [N605](bugs/N605-untimed-pictures-go-uncounted.md): Where few pictures have a PTS, one lost packet drops 25 and counts 2
 - [N608](bugs/N608-a-cut-picture-goes-as-whole.md): A picture whose last datagram is lost goes on air as whole
 - [N611](bugs/N611-padding-holds-the-last-gop.md): If a multiplexer pads on after the pictures end, the last second is lost and not counted
 

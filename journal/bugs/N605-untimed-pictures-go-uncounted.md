@@ -1,6 +1,6 @@
 # N605: Where few pictures have a PTS, one lost packet drops 25 and counts 2
 
-Status: open, with no case
+Status: fixed
 
 Found by: an independent tester, a model.
 
@@ -8,4 +8,9 @@ Found by: an independent tester, a model.
 
 **Cause.** Since de27dab2, pictures with no PTS stayed in the unit before them. A hole dropped that unit, and it counted as one picture.
 
-**Fix.** None has passed its tests yet.
+**Fix.** The reader gives each picture by itself, and the cutter joins them and keeps their number. So a hole spares the pictures before it. Those between the
+hole and the next PTS are counted.
+
+**Cost.** Those pictures are left out. They rest on the lost one, and no time is known for them.
+
+**Test.** `OtherMuxer.TimesFewPicturesAndLosesAPacket` in tests/live/send/other_muxers_test.cpp.

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "core/base/bytes.h"
@@ -45,12 +46,18 @@ struct MediaUnit {
   MediaTime dts{};
   bool is_key = false;
   Bytes bytes;
+  // How many begin in it, if it is of pictures. Only the sender's account needs that, so it does
+  // not go on air, and equal units may differ in it.
+  std::uint32_t pictures = 1;
 
   bool is_picture() const { return track == 0; }
   UnitCount count() const {
-    return is_picture() ? UnitCount{.pictures = 1} : UnitCount{.sound = 1};
+    return is_picture() ? UnitCount{.pictures = pictures} : UnitCount{.sound = 1};
   }
-  bool operator==(const MediaUnit&) const = default;
+  bool operator==(const MediaUnit& other) const {
+    return std::tie(track, stream_id, pts, dts, is_key, bytes) ==
+           std::tie(other.track, other.stream_id, other.pts, other.dts, other.is_key, other.bytes);
+  }
 };
 
 // It begins with a key frame, so it plays by itself.

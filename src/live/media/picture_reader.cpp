@@ -85,12 +85,16 @@ void PictureReader::begin_picture(const Head& head, PictureKind kind, std::vecto
   lacks_parameters_ = (is_key || lacks_parameters_) && parameters_.empty();
   is_key = is_key && !lacks_parameters_;
   const std::optional<Timestamps> times = times_of(head, is_key);
+  give(head.at, found);
   if (!times) {
-    if (!unit_) give(head.at, found);
+    if (unit_) {
+      unit_->pictures = 1;
+    } else {
+      found.emplace_back(UntimedPicture());
+    }
     return;
   }
 
-  give(head.at, found);
   unit_ = MediaUnit{.stream_id = stream_id_, .pts = times->pts, .dts = times->dts};
   if (!is_key) return;
   found.emplace_back(KeyFrameStart{*times});
@@ -144,6 +148,7 @@ void PictureReader::give(std::size_t bytes, std::vector<Demuxed>& found) {
     found.emplace_back(*unit_);
     unit_->bytes.clear();
     unit_->is_key = false;
+    unit_->pictures = 0;
   }
   bytes_.erase(bytes_.begin(), end);
   scanned_ -= std::min(scanned_, bytes);

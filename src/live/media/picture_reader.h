@@ -27,12 +27,16 @@ struct KeyFrameStart : Timestamps {};
 // Packets are missing here.
 struct Hole {};
 
+// One is left out here, since no timestamp has come after the start or a hole.
+struct UntimedPicture {};
+
 // Tracks come before their units, and again when they change. There are none if no program has
 // video. Times are the stream's own timestamps.
-using Demuxed = std::variant<std::vector<MediaTrack>, KeyFrameStart, MediaUnit, Hole>;
+using Demuxed =
+    std::variant<std::vector<MediaTrack>, KeyFrameStart, MediaUnit, Hole, UntimedPicture>;
 
-// A unit begins with each key frame and each picture that has a timestamp. Other pictures stay with
-// the one before them, and a player times them as it would have in the input. A key frame is given
+// A unit begins with each picture. One that has no timestamp and is no key frame gets the times of
+// the one before. Joined with that, it is timed by a player as in the input. A key frame is given
 // the parameter sets that it lacks, so a decoder can begin at any. No other byte changes.
 class PictureReader {
  public:

@@ -77,6 +77,10 @@ void Cutter::take(std::vector<Demuxed> found) {
     if (auto* tracks = std::get_if<std::vector<MediaTrack>>(&item)) take_tracks(std::move(*tracks));
     if (const auto* key = std::get_if<KeyFrameStart>(&item)) take_key_frame(*key);
     if (std::holds_alternative<Hole>(item)) has_hole_ = true;
+    if (std::holds_alternative<UntimedPicture>(item)) {
+      complain("timestamps", "has pictures with no timestamp after its start or a hole", false,
+               {.pictures = 1});
+    }
     if (auto* unit = std::get_if<MediaUnit>(&item)) take_unit(std::move(*unit));
   }
 }
@@ -134,6 +138,7 @@ void Cutter::take_unit(MediaUnit unit) {
       std::ranges::find_if(open_->units.rbegin(), open_->units.rend(), &MediaUnit::is_picture);
   if (unit.is_picture() && last != open_->units.rend() && last->pts == unit.pts) {
     last->bytes.insert(last->bytes.end(), unit.bytes.begin(), unit.bytes.end());
+    last->pictures += unit.pictures;
   } else {
     open_->units.push_back(std::move(unit));
   }

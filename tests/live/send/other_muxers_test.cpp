@@ -248,6 +248,23 @@ TEST_F(OtherMuxer, WrapsItsPackets) {
   }
 }
 
+TEST_F(OtherMuxer, TimesFewPicturesAndLosesAPacket) {
+  Bytes kept;
+  for (int number = 0; number < 75; ++number) {
+    const Bytes picture = made_up_picture(number % 25 == 0, random_bytes(500, number));
+    const std::ptrdiff_t second = std::ssize(stream) + 188;
+    const bool is_timed = number % 25 % 13 == 0;
+    write_pes(0, is_timed ? std::optional(2s + kPicture * number) : std::nullopt, picture);
+    if (number == 28) stream.erase(stream.begin() + second, stream.begin() + second + 188);
+    if (number < 28 || number >= 38) put(kept, picture);
+  }
+  const std::vector<Clip> got = cut();
+  ASSERT_EQ(got.size(), 3);
+  EXPECT_TRUE(bytes_of(got, true) == kept);
+  EXPECT_EQ(got[1].count().pictures, 15);
+  EXPECT_EQ(complaints.left_out, (UnitCount{10, 0}));
+}
+
 TEST_F(OtherMuxer, LosesAKeyFrameAndWithItOnlyItsGop) {
   write([&](int number, MediaUnit& unit) {
     if (number != 25) return;
