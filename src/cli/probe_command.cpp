@@ -123,6 +123,7 @@ class ProbeCommand : public Command {
     LiveConsole console(std::nullopt);
     Loop loop;
     BytePort port(loop, socket, url_);
+    port.keep_listening(loop, parse_udp_url(url_, interface_));
     Worker disk(loop);
     int unsaved = 0;
     bool is_over = false;

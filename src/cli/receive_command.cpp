@@ -114,7 +114,7 @@ class ReceiveCommand : public Command {
       if (site) site->set_status("The broadcast has stopped: " + complaint.text);
     };
     LiveReceiver receiver(
-        loop, session, stream, socket, url.text(),
+        loop, session, stream, socket, url,
         {unpack, [&](const ReceiveReport& report) { log.add(report); }, complain});
     bool is_interrupted = false;
     const Subscription interrupt = loop.on_signal(SIGINT, [&] { is_interrupted = true; });

@@ -11,6 +11,9 @@
 #include <array>
 #include <cerrno>
 #include <cstring>
+#include <utility>
+
+#include "live/net/udp_socket.h"
 
 namespace layercast::inline live {
 
@@ -37,8 +40,24 @@ BytePort::BytePort(Loop& loop, const Descriptor& descriptor, std::string name)
 
 BytePort::~BytePort() { fcntl(watch_->stream.native_handle(), F_SETFL, flags_); }
 
+void BytePort::keep_listening(Loop& loop, UdpUrl url) {
+  listening_ = loop.every(std::chrono::milliseconds(50), [this, place = std::move(url)] {
+    const Descriptor anew = listen_anew(watch_->stream.native_handle(), place);
+    if (!anew) return;
+    const int own = fcntl(anew.get(), F_DUPFD_CLOEXEC, 0);
+    if (own < 0) throw_errno("cannot use " + name_);
+    watch_->stream.close();
+    watch_->stream.assign(own);
+    if (dates_arrivals_) date_arrivals();
+    if (on_readable_) when_readable(std::exchange(on_readable_, nullptr));
+  });
+}
+
 void BytePort::when_readable(Loop::Callback callback) {
-  watch_->wait(asio::posix::descriptor_base::wait_read, std::move(callback));
+  on_readable_ = std::move(callback);
+  watch_->wait(asio::posix::descriptor_base::wait_read, [this] {
+    if (on_readable_) std::exchange(on_readable_, nullptr)();
+  });
 }
 
 void BytePort::when_writable(Loop::Callback callback) {
@@ -54,6 +73,7 @@ std::optional<ByteView> BytePort::read() {
 }
 
 void BytePort::date_arrivals() {
+  dates_arrivals_ = true;
   const int on = 1;
   if (setsockopt(watch_->stream.native_handle(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on) != 0)
     throw_errno("cannot date the packets of " + name_);

@@ -8,6 +8,7 @@
 #include "cluster/net/loop.h"
 #include "core/base/bytes.h"
 #include "core/base/files.h"
+#include "live/net/udp_url.h"
 #include "os/clock.h"
 
 namespace layercast::inline live {
@@ -23,6 +24,9 @@ class BytePort {
   BytePort(Loop& loop, const Descriptor& descriptor, std::string name);
   // Whoever shares the descriptor finds it as it was.
   ~BytePort();
+
+  // For a socket of listen_to(). It goes on with a new one if its interface is made anew.
+  void keep_listening(Loop& loop, UdpUrl url);
 
   // Each calls back once. A file is always ready.
   void when_readable(Loop::Callback callback);
@@ -45,6 +49,9 @@ class BytePort {
   std::unique_ptr<Watch> watch_;
   Bytes buffer_;
   Instant last_empty_;
+  bool dates_arrivals_ = false;
+  Loop::Callback on_readable_;
+  Subscription listening_;
 };
 
 }  // namespace layercast::inline live

@@ -192,4 +192,15 @@ Descriptor listen_to(const UdpUrl& url) {
   return socket;
 }
 
+Descriptor listen_anew(int socket, const UdpUrl& url) {
+  std::array<char, IF_NAMESIZE> name{};
+  socklen_t size = name.size();
+  if (getsockopt(socket, SOL_SOCKET, SO_BINDTODEVICE, name.data(), &size) == 0) return Descriptor();
+  try {
+    return listen_to(url);
+  } catch (const Error&) {
+    return Descriptor();
+  }
+}
+
 }  // namespace layercast::inline live

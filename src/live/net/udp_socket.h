@@ -33,5 +33,8 @@ class UdpSender {
 // Has joined the group, if the URL names one. Several listeners of one machine can share a group.
 // It hears only the interface that it names or has joined on. Throws as UdpSender does.
 Descriptor listen_to(const UdpUrl& url);
+// A socket whose interface is gone stays deaf, even once another has that name. This gives a new
+// one in its place, or none if that is not needed or cannot be had yet.
+Descriptor listen_anew(int socket, const UdpUrl& url);
 
 }  // namespace layercast::inline live

@@ -9,9 +9,9 @@ namespace layercast::inline live {
 using namespace std::chrono_literals;
 
 LiveReceiver::LiveReceiver(Loop& loop, const LiveSession& session, std::size_t stream,
-                           const Descriptor& socket, std::string url, Callbacks callbacks)
-    : port_(loop, socket, url),
-      url_(std::move(url)),
+                           const Descriptor& socket, const UdpUrl& url, Callbacks callbacks)
+    : port_(loop, socket, url.text()),
+      url_(url.text()),
       callbacks_(std::move(callbacks)),
       last_used_(BootClock::now()),
       longest_silence_(from_seconds(2e-3 * session.frame.segment_ms) + 3s),
@@ -21,6 +21,7 @@ LiveReceiver::LiveReceiver(Loop& loop, const LiveSession& session, std::size_t s
         complain_of_silence();
       })) {
   port_.date_arrivals();
+  port_.keep_listening(loop, url);
   listen();
 }
 

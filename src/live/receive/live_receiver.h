@@ -23,7 +23,7 @@ class LiveReceiver {
 
   // `stream` counts from 0, and `socket` listens on `url`.
   LiveReceiver(Loop& loop, const LiveSession& session, std::size_t stream, const Descriptor& socket,
-               std::string url, Callbacks callbacks);
+               const UdpUrl& url, Callbacks callbacks);
 
   // Since the session's latest sign of life, or else since the start.
   Duration silence() const { return BootClock::now() - last_used_; }

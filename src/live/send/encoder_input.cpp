@@ -39,7 +39,9 @@ EncoderInput::EncoderInput(Loop& loop, const OpenInput& input, MediaTime segment
       shortest_stall_(std::max<Duration>(std::chrono::ceil<Duration>(segment * 3 / 2),
                                          std::chrono::seconds(1))),
       cutter_(input.name, segment, std::move(complain)),
-      on_news_(std::move(on_news)) {}
+      on_news_(std::move(on_news)) {
+  if (is_udp_) port_.keep_listening(loop, parse_udp_url(input.name));
+}
 
 void EncoderInput::read_on() {
   if (has_ended_ || std::exchange(is_waiting_, true)) return;
