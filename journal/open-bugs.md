@@ -34,7 +34,6 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Live video
 
-- [N303](bugs/N303-slides-pass-for-a-stop.md): At under four pictures a second, a rendition that is one picture behind never goes
 - [N312](bugs/N312-timeout-within-a-long-segment.md): `receive --timeout` ends a healthy broadcast of long segments
 - [N316](bugs/N316-a-hole-costs-the-picture-before.md): A lost datagram costs the whole picture before it
 - [N608](bugs/N608-a-cut-picture-goes-as-whole.md): A picture whose last datagram is lost goes on air as whole

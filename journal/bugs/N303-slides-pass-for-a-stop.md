@@ -1,6 +1,6 @@
 # N303: At under four pictures a second, a rendition that is one picture behind never goes
 
-Status: open, with no case
+Status: fixed
 
 Found by: an independent tester, a model.
 
@@ -8,4 +8,8 @@ Found by: an independent tester, a model.
 
 **Cause.** An encoder counted as stopped after 250 ms with no byte, whatever the time between its pictures.
 
-**Fix.** None has passed its tests yet.
+**Fix.** The silence must also last for two of the leader's pictures.
+
+**Cost.** With slides, one segment waits longer for an encoder that has stopped.
+
+**Test.** `Gathering.WaitsForSlidesThatAreAPictureBehind`.

@@ -207,8 +207,9 @@ std::optional<Gatherer::Span> Gatherer::match(const Feed& feed, const Clip& firs
 // One that has given nothing yet may be filling its lookahead.
 bool Gatherer::is_running(const Feed& feed, const Feed& leader, Instant since) {
   if (feed.has_ended || feed.is_stopped) return false;
-  return !feed.last_heard ||
-         leader.last_heard < std::max(since, *feed.last_heard) + kLongestSilence;
+  const Duration silence = std::max(
+      kLongestSilence, std::chrono::ceil<Duration>(2 * picture_time_of(leader.gops.front())));
+  return !feed.last_heard || leader.last_heard < std::max(since, *feed.last_heard) + silence;
 }
 
 // However far behind it is, as long as its GOPs keep coming.

@@ -25,7 +25,8 @@ class Gatherer {
   static constexpr Duration kPatience = std::chrono::seconds(3);
   // One that was left out is awaited again only if it is no further behind than this.
   static constexpr Duration kMostLagToReturn = std::chrono::milliseconds(2500);
-  // One that gives no byte for so long, while the leader does, has stopped.
+  // One that gives no byte for so long, while the leader does, has stopped. For slides it is the
+  // time of two pictures.
   static constexpr Duration kLongestSilence = std::chrono::milliseconds(250);
 
   // Files wait for their turn, so none of their GOPs grows stale. Each GOP that goes into no

@@ -146,6 +146,17 @@ TEST_F(Gathering, WaitsThroughAStallOfAllEncoders) {
   EXPECT_EQ(take(), "");
 }
 
+TEST_F(Gathering, WaitsForSlidesThatAreAPictureBehind) {
+  Clip slides = made_up_clip({.pictures = 3});
+  slides.length = 1s;
+  gatherer.hear(1, now);
+  gatherer.add(0, slides, now);
+  run_on(0, 340ms);
+  EXPECT_EQ(take(), "");
+  gatherer.add(1, slides, now);
+  EXPECT_EQ(take(), "2000+1000:12");
+}
+
 struct Gathered {
   int with_both = 0;
   Duration longest_wait{};
