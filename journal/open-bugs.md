@@ -35,8 +35,6 @@ each first. Where a fix left something over, the end of its file says what.
 ## Live video
 
 - [N312](bugs/N312-timeout-within-a-long-segment.md): `receive --timeout` ends a healthy broadcast of long segments
-- [N316](bugs/N316-a-hole-costs-the-picture-before.md): A lost datagram costs the whole picture before it
-- [N608](bugs/N608-a-cut-picture-goes-as-whole.md): A picture whose last datagram is lost goes on air as whole
 - [N611](bugs/N611-padding-holds-the-last-gop.md): If a multiplexer pads on after the pictures end, the last second is lost and not counted
 
 ## A late verdict

@@ -98,6 +98,9 @@ void Demuxer::read_packet(ByteView bytes) {
     const std::size_t length = packet.payload[0];
     if (length + 1 >= ts::kPayloadBytes) return;
     if (length > 0) packet.flags = packet.payload[1];
+    constexpr std::size_t kPcrBytes = 6;
+    const std::size_t used = 1 + ((packet.flags & ts::kHasPcr) != 0 ? kPcrBytes : 0);
+    packet.has_stuffing = length == 0 || (length > used && packet.payload[length] == ts::kStuffing);
     packet.payload = packet.payload.subspan(length + 1);
   }
 
@@ -238,9 +241,11 @@ void Demuxer::read_track_packet(const Packet& packet, std::uint32_t track) {
       (packet.flags & ts::kIsDiscontinuous) == 0) {
     ++holes_;
     found_.emplace_back(Hole());
+    if (track == 0 && !lane.is_within_unit()) pictures_.flush(found_);
     // Between two units the counter also leaps where streams were joined, with nothing lost.
-    if (!packet.starts_unit) drop_unit(track);
+    if (lane.is_within_unit() || !packet.starts_unit) drop_unit(track);
   }
+  lane.seems_whole = false;
   lane.counter = packet.counter;
   lane.last_payload.assign(packet.payload.begin(), packet.payload.end());
 
@@ -257,6 +262,7 @@ void Demuxer::read_track_packet(const Packet& packet, std::uint32_t track) {
   if (lane.header_bytes == 0) read_pes_header(track);
   if (lane.header_bytes == 0) return;
   const std::size_t length = number_at(lane.pes, 4, 16);
+  lane.seems_whole = length == 0 && packet.has_stuffing;
   const std::size_t size = std::max(ts::kPesStartBytes + length, lane.header_bytes);
   if (length > 0 && lane.passed_on + lane.pes.size() > size) lane.pes.resize(size - lane.passed_on);
   if (track == 0) {

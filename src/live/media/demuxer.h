@@ -36,16 +36,20 @@ class Demuxer {
   struct Packet {
     bool starts_unit = false;
     std::uint8_t counter = 0;
-    std::uint8_t flags = 0;  // Of its adaptation field.
+    std::uint8_t flags = 0;     // Of its adaptation field.
+    bool has_stuffing = false;  // As a PES packet's last has, unless it just fits.
     ByteView payload;
   };
   // A track, and its PES packet so far.
   struct Lane {
+    bool is_within_unit() const { return is_open && !seems_whole; }
+
     std::uint16_t pid = 0;
     std::optional<std::uint8_t> counter;
     Bytes last_payload;
     bool is_open = false;
     bool is_key = false;
+    bool seems_whole = false;  // Its length is open, and its latest packet had stuffing.
     Bytes pes;
     std::size_t passed_on = 0;        // Bytes of pictures, which `pes` no longer holds.
     std::size_t header_bytes = 0;     // 0 until the header has been read.

@@ -277,6 +277,35 @@ TEST_F(OtherMuxer, LosesAKeyFrameAndWithItOnlyItsGop) {
   EXPECT_FALSE(complaints.has_lasting);
 }
 
+// Pictures 30 and 31 have three packets each, and the sound that is between them is gone.
+class OtherMuxerWithAHole : public OtherMuxer {
+ protected:
+  // Returns the pictures that come out.
+  std::vector<MediaUnit> without_packet(std::ptrdiff_t lost) {
+    std::erase_if(gops[1].units, [](const MediaUnit& unit) { return !unit.is_picture(); });
+    for (const std::size_t index : {5, 6})
+      gops[1].units[index].bytes = made_up_picture(false, random_bytes(400, index));
+    write([&](int number, MediaUnit&) {
+      if (number == 32)
+        stream.erase(stream.end() - 188 * (6 - lost), stream.end() - 188 * (5 - lost));
+    });
+    return cut().at(1).units;
+  }
+};
+
+TEST_F(OtherMuxerWithAHole, LosesTheEndOfAPicture) {
+  const std::vector<MediaUnit> got = without_packet(2);
+  gops[1].units.erase(gops[1].units.begin() + 5);
+  EXPECT_EQ(got, gops[1].units);
+  EXPECT_EQ(complaints.left_out, (UnitCount{1, 0}));
+}
+
+TEST_F(OtherMuxerWithAHole, KeepsAPictureThatEndedBeforeIt) {
+  const std::vector<MediaUnit> got = without_packet(3);
+  gops[1].units.erase(gops[1].units.begin() + 6);
+  EXPECT_EQ(got, gops[1].units);
+}
+
 // Each unit is one packet, so none comes in part.
 TEST_F(OtherMuxer, LosesAndLeapsAtRandomAndTheAccountBalances) {
   const Bytes tables = stream;
