@@ -86,6 +86,15 @@ std::vector<Demuxed> Demuxer::finish() {
   return std::exchange(found_, {});
 }
 
+std::vector<Demuxed> Demuxer::pause() {
+  if (!is_within_picture()) pictures_.flush(found_);
+  return std::exchange(found_, {});
+}
+
+void Demuxer::drop_unfinished_picture() {
+  if (is_within_picture()) drop_unit(0);
+}
+
 void Demuxer::read_packet(ByteView bytes) {
   if ((bytes[1] & ts::kIsDamaged) != 0 || (bytes[3] & ts::kIsScrambled) != 0 ||
       (bytes[3] & ts::kHasPayload) == 0) {

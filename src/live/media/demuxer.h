@@ -25,6 +25,12 @@ class Demuxer {
   std::vector<Demuxed> push(ByteView bytes);
   // At the end of the stream.
   std::vector<Demuxed> finish();
+  // Whether the latest picture may lack its end.
+  bool is_within_picture() const { return !lanes_.empty() && lanes_[0].is_within_unit(); }
+  // Gives that picture if it does not, and goes on as before.
+  std::vector<Demuxed> pause();
+  // Leaves it out if it does.
+  void drop_unfinished_picture();
 
   // Bytes that were in no packet.
   std::uint64_t stray_bytes() const { return stray_bytes_; }

@@ -72,6 +72,19 @@ std::vector<Clip> Cutter::finish() {
   return std::exchange(closed_, {});
 }
 
+std::vector<Clip> Cutter::abandon() {
+  demuxer_.drop_unfinished_picture();
+  return finish();
+}
+
+std::vector<Clip> Cutter::pause() {
+  take(demuxer_.pause());
+  const MediaTime length =
+      time_between(without_key_since_, last_dts_.value_or(without_key_since_)) + last_step_;
+  if (length >= segment_ && !demuxer_.is_within_picture()) close();
+  return std::exchange(closed_, {});
+}
+
 void Cutter::take(std::vector<Demuxed> found) {
   for (Demuxed& item : found) {
     if (auto* tracks = std::get_if<std::vector<MediaTrack>>(&item)) take_tracks(std::move(*tracks));

@@ -28,6 +28,11 @@ class Cutter {
   std::vector<Clip> push(ByteView bytes);
   // At the end of the stream, or of a part of it. It goes on at the next key frame.
   std::vector<Clip> finish();
+  // The same where the stream may have broken off within a picture.
+  std::vector<Clip> abandon();
+  // The stream has stalled, and will go on. Gives the open GOP only if that fills a segment.
+  std::vector<Clip> pause();
+  bool holds_gop() const { return open_.has_value(); }
   // Whether the latest GOP ended with no key frame to go on from it.
   bool has_broken_off() const { return has_broken_off_; }
 

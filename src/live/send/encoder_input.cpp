@@ -67,9 +67,14 @@ void EncoderInput::read(Instant now) {
     last_bytes_ = now;
     std::vector<Clip> gops = cutter_.push(*bytes);
     on_news_({std::move(gops), cutter_.has_broken_off(), false});
-  } else if ((has_ended_ && !had_ended) || has_stalled(now)) {
+  } else if (has_ended_ && !had_ended) {
     last_bytes_.reset();
     on_news_({cutter_.finish(), true, true});
+  } else if (has_stalled(now)) {
+    last_bytes_.reset();
+    // UDP tells of no end, so a stall must stand for one.
+    std::vector<Clip> gops = is_udp_ ? cutter_.abandon() : cutter_.pause();
+    if (!cutter_.holds_gop()) on_news_({std::move(gops), true, true});
   }
 }
 

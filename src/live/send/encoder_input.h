@@ -47,7 +47,7 @@ class EncoderInput {
   BytePort port_;
   bool is_udp_;
   bool is_file_;
-  // A stall costs the rest of its GOP, so it is one only when that is far too late.
+  // A stall can cost the rest of its GOP, so it is one only when that is far too late.
   Duration shortest_stall_;
   Cutter cutter_;
   std::function<void(InputNews)> on_news_;

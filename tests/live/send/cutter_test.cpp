@@ -50,6 +50,15 @@ TEST_F(Cutting, GoesOnAfterTheEncoderStartsAgain) {
   EXPECT_FALSE(complaints.has_lasting);
 }
 
+TEST_F(Cutting, LeavesOutAPictureInWhichItsInputBrokeOff) {
+  Clip gop = made_up_clip({.pictures = 5, .has_sound = false});
+  gop.units.back().bytes = made_up_picture(false, random_bytes(100'000, 1));
+  const Bytes stream = transport_stream_of({gop});
+  cutter.push(ByteView(stream).first(stream.size() / 2));
+  EXPECT_EQ(cutter.abandon().at(0).count().pictures, 4);
+  EXPECT_EQ(complaints.left_out, (UnitCount{1, 0}));
+}
+
 TEST_F(Cutting, NamesTheCureForKeyFramesThatAreTooFarApart) {
   const Clip good = made_up_clip({.start = 4s});
   EXPECT_THAT(cutter.push(transport_stream_of({made_up_clip({.pictures = 50}), good})), IsEmpty());
