@@ -35,7 +35,6 @@ each first. Where a fix left something over, the end of its file says what.
 ## Live video
 
 - [N312](bugs/N312-timeout-within-a-long-segment.md): `receive --timeout` ends a healthy broadcast of long segments
-- [N611](bugs/N611-padding-holds-the-last-gop.md): If a multiplexer pads on after the pictures end, the last second is lost and not counted
 
 ## A late verdict
 

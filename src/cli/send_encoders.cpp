@@ -150,6 +150,7 @@ ExitStatus send_encoders(const ScenarioOptions& options, const std::vector<std::
   LiveSender sender(loop, {inputs, plan, fitter, station.state_file(), state, station.socket(),
                            console.complainer(), tell});
   run_until_interrupted(loop);
+  sender.count_what_is_held();
   console.tell_what_was_left_out();
   return ExitStatus::kSuccess;
 }

@@ -115,6 +115,7 @@ void Demuxer::read_packet(ByteView bytes) {
 
   const std::uint16_t pid = number_at(bytes, 1, 13);
   if (const auto lane = std::ranges::find(lanes_, pid, &Lane::pid); lane != lanes_.end()) {
+    ++media_packets_;
     read_track_packet(packet, lane - lanes_.begin());
   } else if (const auto section = sections_.find(pid); section != sections_.end()) {
     read_table_packet(packet, section->second);

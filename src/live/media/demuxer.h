@@ -32,6 +32,8 @@ class Demuxer {
   // Leaves it out if it does.
   void drop_unfinished_picture();
 
+  // Packets of pictures or sound.
+  std::uint64_t media_packets() const { return media_packets_; }
   // Bytes that were in no packet.
   std::uint64_t stray_bytes() const { return stray_bytes_; }
   // How often packets were missing from a track. A unit with a hole is left out.
@@ -88,6 +90,7 @@ class Demuxer {
   std::optional<std::vector<MediaTrack>> tracks_;
   std::vector<Lane> lanes_;
   std::vector<Demuxed> found_;
+  std::uint64_t media_packets_ = 0;
   std::uint64_t stray_bytes_ = 0;
   std::uint64_t holes_ = 0;
 };

@@ -33,6 +33,7 @@ class Cutter {
   // The stream has stalled, and will go on. Gives the open GOP only if that fills a segment.
   std::vector<Clip> pause();
   bool holds_gop() const { return open_.has_value(); }
+  std::uint64_t media_packets() const { return demuxer_.media_packets(); }
   // Whether the latest GOP ended with no key frame to go on from it.
   bool has_broken_off() const { return has_broken_off_; }
 

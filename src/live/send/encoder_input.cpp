@@ -64,9 +64,11 @@ void EncoderInput::read(Instant now) {
   const std::optional<ByteView> bytes = port_.read();
   const bool had_ended = std::exchange(has_ended_, bytes && bytes->empty() && !is_udp_);
   if (bytes && !bytes->empty()) {
-    last_bytes_ = now;
+    const std::uint64_t before = cutter_.media_packets();
     std::vector<Clip> gops = cutter_.push(*bytes);
-    on_news_({std::move(gops), cutter_.has_broken_off(), false});
+    const bool is_padding = cutter_.media_packets() == before;
+    if (!is_padding) last_bytes_ = now;
+    on_news_({std::move(gops), cutter_.has_broken_off(), false, is_padding});
   } else if (has_ended_ && !had_ended) {
     last_bytes_.reset();
     on_news_({cutter_.finish(), true, true});

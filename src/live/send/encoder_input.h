@@ -27,6 +27,7 @@ struct InputNews {
   bool breaks_off = false;  // Nothing will go on from the last of them.
   // The input has ended or stalled, and that was all that it held. If not, bytes came.
   bool has_stopped = false;
+  bool is_padding = false;  // Those bytes had no pictures or sound.
 };
 
 class EncoderInput {
@@ -39,6 +40,8 @@ class EncoderInput {
   // Call it often, for what no read announces: a stall, or a new writer of a named pipe.
   void look(Instant now);
   bool has_ended() const { return has_ended_; }
+  // What it still holds, once it is read no more.
+  std::vector<Clip> take_rest() { return cutter_.finish(); }
 
  private:
   bool has_stalled(Instant now) const;

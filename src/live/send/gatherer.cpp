@@ -108,6 +108,14 @@ bool Gatherer::is_finished() const {
                              [](const Feed& feed) { return feed.has_ended && feed.gops.empty(); });
 }
 
+UnitCount Gatherer::held() const {
+  UnitCount all;
+  for (const Feed& feed : feeds_) {
+    for (const Clip& gop : feed.gops) all += gop.count();
+  }
+  return all;
+}
+
 // The lowest with a whole segment, unless it has a gap that a higher one fills.
 std::optional<std::size_t> Gatherer::next_leader() const {
   std::optional<std::size_t> leader;

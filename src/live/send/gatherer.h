@@ -50,6 +50,7 @@ class Gatherer {
   // False once it holds enough of that one for the next segment. A file need not be read further.
   bool wants(std::size_t rendition) const;
   bool is_finished() const;
+  UnitCount held() const;
 
  private:
   struct Gop : Clip {

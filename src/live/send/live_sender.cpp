@@ -57,7 +57,7 @@ LiveSender::LiveSender(Loop& loop, Parts parts)
   for (const OpenInput& input : parts_.inputs) {
     const auto on_news = [this, rendition = inputs_.size()](InputNews news) {
       const Instant now = BootClock::now();
-      gatherer_.hear(rendition, now);
+      if (!news.is_padding) gatherer_.hear(rendition, now);
       for (Clip& gop : news.gops) gatherer_.add(rendition, std::move(gop), now);
       if (news.breaks_off) gatherer_.break_off(rendition);
       if (news.has_stopped) gatherer_.end(rendition);
@@ -71,6 +71,17 @@ LiveSender::LiveSender(Loop& loop, Parts parts)
     for (EncoderInput& input : inputs_) input.look(BootClock::now());
     step();
   });
+}
+
+void LiveSender::count_what_is_held() {
+  UnitCount held = gatherer_.held();
+  for (EncoderInput& input : inputs_) {
+    for (const Clip& gop : input.take_rest()) held += gop.count();
+  }
+  for (const Waiting& segment : waiting_)
+    held += left_out_of(segment.clips, std::vector<bool>(segment.clips.size()));
+  if (held != UnitCount())
+    complain({"stopped", "`send` was stopped before all of its input had gone", false, held});
 }
 
 void LiveSender::complain(const Complaint& complaint) const {

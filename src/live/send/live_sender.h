@@ -59,6 +59,9 @@ class LiveSender {
   // inputs can never give a segment.
   LiveSender(Loop& loop, Parts parts);
 
+  // Once the loop has stopped, for what will now never go.
+  void count_what_is_held();
+
  private:
   struct Waiting {
     RenditionClips clips;

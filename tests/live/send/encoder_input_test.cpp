@@ -76,5 +76,17 @@ TEST_F(PipedEncoder, HoldsAGopThatIsShortOfItsSegment) {
   EXPECT_THAT(gops, IsEmpty());
 }
 
+TEST_F(PipedEncoder, HasStalledThoughItsMultiplexerPadsOn) {
+  const Clip gop = made_up_clip({});
+  give(transport_stream_of({gop}));
+  Bytes null_packet{ts::kSyncByte, 0x1f, 0xff, ts::kHasPayload};
+  null_packet.resize(ts::kPacketBytes, ts::kStuffing);
+  put(null_packet);
+  const Instant later = BootClock::now() + 1h;
+  input.look(later);
+  input.look(later);
+  EXPECT_THAT(gops, ElementsAre(gop));
+}
+
 }  // namespace
 }  // namespace layercast

@@ -307,6 +307,13 @@ TEST(GatheringThroughOutages, EverySegmentGoesOnceAndInOrderAndTheAccountBalance
   }
 }
 
+TEST_F(Gathering, CountsWhatItHolds) {
+  for (const MediaTime start : {2s, 3s}) add(0, start);
+  add(1, 2s);
+  EXPECT_EQ(take(), "2000+1000:12");
+  EXPECT_EQ(gatherer.held(), (UnitCount{25, 5}));
+}
+
 TEST_F(Gathering, RefusesTwoCodecs) {
   Clip other = made_up_clip({});
   other.tracks[0].type = 0x24;
