@@ -1,6 +1,6 @@
 # N610: A segment whose packets `send` dropped is reported as sent
 
-Status: open
+Status: fixed
 
 Found by: an independent tester, a model.
 
@@ -8,6 +8,9 @@ Found by: an independent tester, a model.
 
 **Cause.** The line was written when the packets were queued.
 
-**Fix.** None has passed its tests yet.
+**Fix.** The line is written after the segment's last packet. `packets` has only those that the network took, and `keeps_promises` needs them all.
 
-**Test.** The case in tests/cases/live/test_reception.py.
+**Cost.** A line comes a segment later, so a sender that is killed leaves none for what was on air. Such a segment's pictures are in no count, since FEC may
+have saved them.
+
+**Test.** The case in tests/cases/live/test_reception.py, and `Pacing.CountsWhatLeftOfEachSegment`.

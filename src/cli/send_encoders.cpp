@@ -67,8 +67,8 @@ nlohmann::ordered_json stats_of(const SendReport& report) {
           {"bytes", bytes},
           {"sent", sent},
           {"dropped", dropped},
-          {"keeps_promises", report.keeps_promises},
-          {"packets", report.packets},
+          {"keeps_promises", report.keeps_promises && report.packets_sent == report.packets},
+          {"packets", report.packets_sent},
           {"wait_ms", in_ms(report.wait)},
           {"skipped", report.skipped}};
 }
@@ -144,12 +144,13 @@ ExitStatus send_encoders(const ScenarioOptions& options, const std::vector<std::
       console.complain(*complaint);
     console.show(fmt::format("segment {}: renditions {} in {}, on air after {:.0f} ms",
                              report.segment, stats["sent"].dump(),
-                             counted(report.packets, "packet"), in_ms(report.wait)));
+                             counted(report.packets_sent, "packet"), in_ms(report.wait)));
   };
   Loop loop;
   LiveSender sender(loop, {inputs, plan, fitter, station.state_file(), state, station.socket(),
                            console.complainer(), tell});
   run_until_interrupted(loop);
+  sender.report_the_rest();
   sender.count_what_is_held();
   console.tell_what_was_left_out();
   return ExitStatus::kSuccess;

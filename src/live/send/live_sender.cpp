@@ -91,6 +91,7 @@ void LiveSender::complain(const Complaint& complaint) const {
 
 void LiveSender::step() {
   const Instant now = BootClock::now();
+  while (!on_air_.empty() && !pacer_.queue().holds(on_air_.front().segment)) report_first();
   gather(now);
   if (!waiting_.empty() && !is_preparing_ && may_begin_first(now)) begin_first(now);
   for (std::size_t index = 0; index < inputs_.size(); ++index) {
@@ -171,11 +172,22 @@ void LiveSender::begin_first(Instant now) {
         report.wait =
             pacer_.schedule(report.segment, std::move(prepared->packets), BootClock::now()) - since;
         report.skipped = std::exchange(skipped_, 0);
+        on_air_.push_back(std::move(report));
         air_.wake();
-        parts_.report(report);
         is_preparing_ = false;
         step();
       });
+}
+
+void LiveSender::report_first() {
+  SendReport& report = on_air_.front();
+  report.packets_sent = pacer_.queue().take_sent(report.segment);
+  parts_.report(report);
+  on_air_.pop_front();
+}
+
+void LiveSender::report_the_rest() {
+  while (!on_air_.empty()) report_first();
 }
 
 LiveSender::Prepared LiveSender::prepare(std::uint32_t segment, const RenditionClips& clips) {

@@ -29,13 +29,15 @@ struct RenditionReport {
   bool is_dropped = false;  // Its encoder gave it, but it has no slots.
 };
 
+// It comes after the segment's last packet.
 struct SendReport {
   std::uint32_t segment = 0;
   std::uint64_t plan = 0;
   std::vector<RenditionReport> renditions;
-  bool keeps_promises = true;
-  UnitCount left_out;  // With the renditions that were dropped.
+  bool keeps_promises = true;  // If all its packets leave.
+  UnitCount left_out;          // With the renditions that were dropped.
   std::size_t packets = 0;
+  std::size_t packets_sent = 0;  // The others were overdue, or the network refused them.
   // From its end in the input to its start on air.
   Duration wait{};
   // Segments of the input since the one before, which came too late.
@@ -59,6 +61,9 @@ class LiveSender {
   // inputs can never give a segment.
   LiveSender(Loop& loop, Parts parts);
 
+  // Once the loop has stopped, for the segments that were still on air.
+  void report_the_rest();
+
   // Once the loop has stopped, for what will now never go.
   void count_what_is_held();
 
@@ -80,6 +85,7 @@ class LiveSender {
   void gather(Instant now);
   bool may_begin_first(Instant now);
   void skip_first();
+  void report_first();
   void begin_first(Instant now);
   // On the worker.
   Prepared prepare(std::uint32_t segment, const RenditionClips& clips);
@@ -94,6 +100,7 @@ class LiveSender {
   Pacer pacer_;
   PacedSocket air_;
   std::deque<Waiting> waiting_;
+  std::deque<SendReport> on_air_;
   bool is_preparing_ = false;
   bool has_begun_ = false;
   Instant last_gathered_;

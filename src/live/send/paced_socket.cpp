@@ -14,10 +14,11 @@ PacedSocket::PacedSocket(Loop& loop, PacketQueue& queue, Sign sign, const UdpSen
 
 void PacedSocket::wake() {
   const std::uint64_t overdue = queue_.overdue();
-  for (const Bytes& packet : queue_.take_due(BootClock::now())) {
-    if (const std::error_code error = socket_.send(sign_(packet)))
-      complain_({"network", "the network does not take every packet: " + error.message()});
-  }
+  queue_.send_due(BootClock::now(), [this](ByteView packet) {
+    const std::error_code error = socket_.send(sign_(packet));
+    if (error) complain_({"network", "the network does not take every packet: " + error.message()});
+    return !error;
+  });
   if (queue_.overdue() > overdue)
     complain_({"overdue", "this process stood still, and dropped packets whose time had passed"});
   const std::optional<Instant> next = queue_.next_due();

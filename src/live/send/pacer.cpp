@@ -43,7 +43,8 @@ std::uint32_t Pacer::next_number(Instant now) const {
 Instant Pacer::schedule(std::uint32_t segment, std::vector<TimedPacket> packets, Instant now) {
   const Instant start = start_from(now);
   last_ = SegmentStart{segment, start};
-  for (TimedPacket& packet : packets) queue_.add(start + packet.air_time, std::move(packet.bytes));
+  for (TimedPacket& packet : packets)
+    queue_.add(start + packet.air_time, std::move(packet.bytes), segment);
   return start;
 }
 

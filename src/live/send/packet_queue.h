@@ -2,9 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
-#include <vector>
 
 #include "core/base/bytes.h"
 #include "os/clock.h"
@@ -16,14 +16,30 @@ class PacketQueue {
   // Packets that this process was too late for by more are dropped, and not sent in a burst.
   static constexpr Duration kMostOverdue = std::chrono::milliseconds(200);
 
-  void add(Instant due, Bytes packet) { packets_.emplace(due, std::move(packet)); }
+  // Only whoever asks what was sent need name the segment.
+  void add(Instant due, Bytes packet, std::uint32_t segment = 0);
 
   std::optional<Instant> next_due() const;
-  std::vector<Bytes> take_due(Instant now);
+  // `send` returns whether the network took it.
+  void send_due(Instant now, const std::function<bool(ByteView)>& send);
   std::uint64_t overdue() const { return overdue_; }
 
+  bool holds(std::uint32_t segment) const;
+  // How many of its packets have left. Ask only once, when no more will.
+  std::size_t take_sent(std::uint32_t segment);
+
  private:
-  std::multimap<Instant, Bytes> packets_;
+  struct Packet {
+    Bytes bytes;
+    std::uint32_t segment;
+  };
+  struct Tally {
+    std::size_t waiting;
+    std::size_t sent;
+  };
+
+  std::multimap<Instant, Packet> packets_;
+  std::map<std::uint32_t, Tally> tallies_;  // By segment.
   std::uint64_t overdue_ = 0;
 };
 

@@ -19,23 +19,46 @@ std::optional<Duration> offer(Pacer& pacer, Duration time) {
   return pacer.schedule(pacer.next_number(now), {}, now) - now;
 }
 
+std::vector<Bytes> take_due(Pacer& pacer, Instant now) {
+  std::vector<Bytes> due;
+  pacer.queue().send_due(now, [&](ByteView packet) {
+    due.emplace_back(packet.begin(), packet.end());
+    return true;
+  });
+  return due;
+}
+
 TEST(Pacing, MergesSegmentsAtTheirAirTimes) {
   Pacer pacer(1s, false, std::nullopt);
   pacer.schedule(0, {{.air_time = 0s, .bytes = {1}}, {.air_time = 1100ms, .bytes = {3}}},
                  Instant(5s));
-  EXPECT_THAT(pacer.queue().take_due(Instant(5s)), ElementsAre(Bytes{1}));
+  EXPECT_THAT(take_due(pacer, Instant(5s)), ElementsAre(Bytes{1}));
   EXPECT_EQ(pacer.schedule(1, {{.air_time = 0s, .bytes = {2}}}, Instant(5500ms)), Instant(6s));
   EXPECT_EQ(pacer.queue().next_due(), Instant(6s));
-  EXPECT_THAT(pacer.queue().take_due(Instant(5999ms)), ElementsAre());
-  EXPECT_THAT(pacer.queue().take_due(Instant(6100ms)), ElementsAre(Bytes{2}, Bytes{3}));
+  EXPECT_THAT(take_due(pacer, Instant(5999ms)), ElementsAre());
+  EXPECT_THAT(take_due(pacer, Instant(6100ms)), ElementsAre(Bytes{2}, Bytes{3}));
   EXPECT_EQ(pacer.queue().next_due(), std::nullopt);
 }
 
 TEST(Pacing, SendsNoBurstAfterItStoodStill) {
   Pacer pacer(1s, true, std::nullopt);
   pacer.schedule(0, {{.air_time = 0s, .bytes = {1}}, {.air_time = 900ms, .bytes = {2}}}, {});
-  EXPECT_THAT(pacer.queue().take_due(Instant(1s)), ElementsAre(Bytes{2}));
+  EXPECT_THAT(take_due(pacer, Instant(1s)), ElementsAre(Bytes{2}));
   EXPECT_EQ(pacer.queue().overdue(), 1);
+}
+
+// The first is overdue, and the network refuses the second.
+TEST(Pacing, CountsWhatLeftOfEachSegment) {
+  PacketQueue queue;
+  queue.add(Instant(0s), {1}, 7);
+  queue.add(Instant(900ms), {2}, 7);
+  queue.add(Instant(950ms), {3}, 8);
+  queue.add(Instant(1s), {4}, 7);
+  queue.add(Instant(2s), {5}, 8);
+  queue.send_due(Instant(1s), [](ByteView packet) { return packet[0] != 2; });
+  EXPECT_FALSE(queue.holds(7));
+  EXPECT_EQ(queue.take_sent(7), 1);
+  EXPECT_TRUE(queue.holds(8));
 }
 
 TEST(Pacing, JitterAndAFastClockCostNoSegment) {
