@@ -1,6 +1,6 @@
 # N603: `receive` reports segments that its player never got
 
-Status: open
+Status: fixed
 
 Found by: an independent tester, a model.
 
@@ -8,6 +8,8 @@ Found by: an independent tester, a model.
 
 **Cause.** The fix of Q408 counted a segment once the output had queued it.
 
-**Fix.** None has passed its tests yet.
+**Fix.** It counts once its last byte is written, and `delay_ms` includes the wait for its first.
+
+**Cost.** While a player is paused, the statistics wait for it. Bytes in the pipe count as handed on.
 
 **Test.** The case in tests/cases/live/test_reception.py.

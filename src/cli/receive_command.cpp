@@ -4,6 +4,7 @@
 
 #include <cerrno>
 #include <csignal>
+#include <set>
 
 #include "cli/command.h"
 #include "cli/live_console.h"
@@ -94,8 +95,18 @@ class ReceiveCommand : public Command {
       announce("It has no video that could be played, so its layers are only verified and counted");
 
     ReceptionLog log(session, stream, console);
+    std::set<std::uint32_t> unwritten;
     const auto play = [&](std::uint32_t segment, const Clip& clip, bool leads_in) {
-      if (!output || output->write(clip, leads_in)) log.hand_on(segment);
+      const auto on_written = [&log, &unwritten, segment](Duration waited) {
+        unwritten.erase(segment);
+        log.hand_on(segment, waited);
+      };
+      unwritten.insert(segment);
+      if (!output) {
+        on_written({});
+      } else if (!output->write(clip, leads_in, on_written)) {
+        unwritten.erase(segment);
+      }
       if (site) window.add(segment, clip);
     };
     Unpacker unpacker(loop, content, frame, play, console.complainer());
@@ -104,8 +115,9 @@ class ReceiveCommand : public Command {
       unpacker.add(std::move(played));
     };
     const auto tell = [&] {
-      const bool has_told =
-          log.tell([&](std::uint32_t segment) { return unpacker.holds(segment); });
+      const bool has_told = log.tell([&](std::uint32_t segment) {
+        return unpacker.holds(segment) || unwritten.contains(segment);
+      });
       if (has_told && site) site->set_status("At the receiver, " + log.status());
     };
     const Subscription telling = loop.every(5ms, tell);

@@ -26,7 +26,12 @@ bool ReceptionLog::tell(const std::function<bool(std::uint32_t)>& may_yet_go) {
   const std::size_t before = waiting_.size();
   for (; !waiting_.empty() && !may_yet_go(waiting_.front().segment); waiting_.pop_front()) {
     ReceiveReport& report = waiting_.front();
-    if (handed_on_.erase(report.segment) == 0) report.rendition = 0;
+    if (const auto handed_on = handed_on_.find(report.segment); handed_on != handed_on_.end()) {
+      report.played += handed_on->second;
+      handed_on_.erase(handed_on);
+    } else {
+      report.rendition = 0;
+    }
     tell_of(report);
   }
   return waiting_.size() < before;

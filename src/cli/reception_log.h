@@ -3,7 +3,7 @@
 
 #include <deque>
 #include <functional>
-#include <set>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -16,8 +16,8 @@ class ReceptionLog {
  public:
   ReceptionLog(const LiveSession& session, std::size_t stream, LiveConsole& console);
 
-  // A segment is a miss unless the output has taken it.
-  void hand_on(std::uint32_t segment) { handed_on_.insert(segment); }
+  // A segment is a miss unless the output has written it. Its wait there adds to its delay.
+  void hand_on(std::uint32_t segment, Duration waited = {}) { handed_on_[segment] = waited; }
   void add(const ReceiveReport& report) { waiting_.push_back(report); }
   // Tells of those that were added, up to the first that `may_yet_go`. Returns whether it told any.
   bool tell(const std::function<bool(std::uint32_t segment)>& may_yet_go);
@@ -37,7 +37,7 @@ class ReceptionLog {
   LiveConsole& console_;
   std::vector<std::uint64_t> segments_;  // By rendition, from none.
   std::deque<ReceiveReport> waiting_;
-  std::set<std::uint32_t> handed_on_;
+  std::map<std::uint32_t, Duration> handed_on_;
   std::string status_;
 };
 

@@ -12,7 +12,7 @@ PlayerOutput::PlayerOutput(Loop& loop, const Descriptor& descriptor, std::string
       deadline_(deadline),
       complain_(std::move(complain)) {}
 
-bool PlayerOutput::write(const Clip& clip, bool is_paced) {
+bool PlayerOutput::write(const Clip& clip, bool is_paced, Written on_written) {
   // A player that reads only as it plays is behind by the segments that came early.
   constexpr Duration kMostBehind = std::chrono::seconds(10);
   if (has_lost_its_reader_) return false;
@@ -20,8 +20,9 @@ bool PlayerOutput::write(const Clip& clip, bool is_paced) {
     complain_({"player", "the player does not read, so segments are left out"});
     return false;
   }
-  unwritten_.push_back(
-      {muxer_.write(clip), is_paced ? std::optional(BootClock::now()) : std::nullopt});
+  const Instant now = BootClock::now();
+  unwritten_.push_back({muxer_.write(clip), is_paced ? std::optional(now) : std::nullopt, now,
+                        std::move(on_written)});
   if (unwritten_.size() == 1) write_on();
   return !has_lost_its_reader_;
 }
@@ -54,8 +55,11 @@ void PlayerOutput::write_on() {
       port_.when_writable([this] { write_on(); });
       return;
     }
+    const Unwritten& first = unwritten_.front();
+    if (written_of_first_ == 0) wait_of_first_ = BootClock::now() - first.came;
     written_of_first_ += *count;
     if (written_of_first_ < whole.size()) continue;
+    if (first.on_written) first.on_written(wait_of_first_);
     unwritten_.pop_front();
     written_of_first_ = 0;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 
 #include "live/complaint.h"
@@ -13,13 +14,16 @@ namespace layercast::inline live {
 // A player that stops reading loses whole segments, and holds nothing else up.
 class PlayerOutput {
  public:
+  // Told after a clip's last byte, with how long its first had to wait.
+  using Written = std::function<void(Duration waited)>;
+
   // Segments come at most a `deadline` before their time.
   PlayerOutput(Loop& loop, const Descriptor& descriptor, std::string name, Duration frame,
                Duration deadline, Complain complain);
 
   // A clip that `is_paced` goes no sooner than a live encoder would write it, from now on. Returns
   // false if it is left out.
-  bool write(const Clip& clip, bool is_paced);
+  bool write(const Clip& clip, bool is_paced, Written on_written = nullptr);
   // Paces none of what it holds any more.
   void hurry();
 
@@ -30,6 +34,8 @@ class PlayerOutput {
   struct Unwritten {
     MuxedClip clip;
     std::optional<Instant> paced_from;
+    Instant came;
+    Written on_written;
   };
 
   void write_on();
@@ -44,6 +50,7 @@ class PlayerOutput {
   std::deque<Unwritten> unwritten_;
   Subscription pause_;
   std::size_t written_of_first_ = 0;
+  Duration wait_of_first_{};
   bool has_lost_its_reader_ = false;
 };
 
