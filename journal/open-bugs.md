@@ -32,10 +32,6 @@ each first. Where a fix left something over, the end of its file says what.
 - [N209](bugs/N209-add-hosts-replaces-keys.md): `add-hosts` on an older `cluster.toml` replaces a host's keys in silence
 - [Z2302](bugs/Z2302-paused-with-no-witness.md): On 1,000 machines, 121 outcomes were `paused` with no witness
 
-## Live video
-
-- [N312](bugs/N312-timeout-within-a-long-segment.md): `receive --timeout` ends a healthy broadcast of long segments
-
 ## A late verdict
 
 - [Z101](bugs/Z101-replays-delay-a-large-verdict.md): Replays run on the operator's cores alone, so a large crowd that loses more hosts than stand-ins have room for waits minutes for its verdict

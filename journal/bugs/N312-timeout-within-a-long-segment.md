@@ -1,6 +1,6 @@
 # N312: `receive --timeout` ends a healthy broadcast of long segments
 
-Status: open, with no case
+Status: fixed
 
 Found by: an independent tester, a model.
 
@@ -8,4 +8,8 @@ Found by: an independent tester, a model.
 
 **Cause.** Only a packet whose signature was checked showed life, and the decoder checks none that it does not need.
 
-**Fix.** None has passed its tests yet.
+**Fix.** Any packet of a segment that a signature has vouched for shows life, until that segment's deadline.
+
+**Cost.** A stranger can put off the timeout until that deadline.
+
+**Test.** `Playing.APacketThatIsNotNeededShowsLifeUntilItsDeadline`.

@@ -39,6 +39,7 @@ void Playout::hear(ByteView datagram, Instant arrived, const std::function<Insta
       held_.try_emplace(packet->segment, Held{arrived, {.segment = packet->segment}}).first->second;
   if (const auto earlier = unvouched_.extract(packet->segment)) held.tally = earlier.mapped();
   held.tally.add(header);
+  if (signs_each_packet_ && !packet->is_verified) ++signs_of_life_;
   if (is_trusted(*packet))
     held.start =
         std::min(held.start, arrived - timeline_.start_of_slot(timeline_.run_slot({0, slot})));

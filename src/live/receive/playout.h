@@ -67,8 +67,8 @@ class Playout {
   PlayoutNews advance(Instant now, Instant heard_until);
 
   const PacketCounts& counts() const { return decoder_.counts(); }
-  // The packets that a signature vouched for. Where only layers are signed, those that may be of
-  // one.
+  // The packets that a signature vouched for, and the others of their segments until the deadline.
+  // Where only layers are signed, those that may be of one.
   std::uint64_t signs_of_life() const { return signs_of_life_; }
 
  private:

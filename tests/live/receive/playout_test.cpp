@@ -190,6 +190,17 @@ TEST_F(Playing, WithSignedLayersKeepsTheSameTimesAndOutlivesAStrayDatagram) {
   EXPECT_EQ(reports.at(2).rendition, 0);
 }
 
+TEST_F(Playing, APacketThatIsNotNeededShowsLifeUntilItsDeadline) {
+  Playout playout(session_for(state->planner.scenario(), "", encoder.announcement()), 0, {});
+  const std::vector<TimedPacket> packets = encoder.encode(0, renditions_of(0));
+  for (const TimedPacket& packet : packets)
+    playout.hear(packet.bytes, {}, [] { return Instant(); });
+  EXPECT_EQ(playout.signs_of_life(), packets.size());
+  playout.advance(Instant(1min), Instant(1min));
+  playout.hear(packets.back().bytes, Instant(1min), [] { return Instant(1min); });
+  EXPECT_EQ(playout.signs_of_life(), packets.size());
+}
+
 TEST_F(Playing, WithSignedLayersAPacketShowsLifeThoughNoLayerIsWhole) {
   state = std::make_shared<BroadcastPlan::State>(three_renditions({"coding.sign=layer"}));
   encoder = PacketEncoder(BroadcastPlan(state), {1});
