@@ -27,9 +27,11 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Operating a cluster
 
+- [N402](bugs/N402-a-fetch-unmarks-a-live-run.md): A fetch into the directory of a live `run --cluster` removes its `fetch-unfinished` for good
 - [N207](bugs/N207-status-misses-a-towers-full-disk.md): `status` says that a run could start while the only tower cannot write
 - [N208](bugs/N208-previews-are-all-in-memory.md): `report` holds every stored preview in memory
 - [N209](bugs/N209-add-hosts-replaces-keys.md): `add-hosts` on an older `cluster.toml` replaces a host's keys in silence
+- [N403](bugs/N403-second-run-before-the-last-roll.md): A second `run` can leave the first `incomplete`, if that lost a host in its last seconds
 - [Z2302](bugs/Z2302-paused-with-no-witness.md): On 1,000 machines, 121 outcomes were `paused` with no witness
 
 ## A late verdict
@@ -38,15 +40,18 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## The evidence of absence
 
+- [N401](bugs/N401-a-tower-that-was-down-is-a-witness.md): A run can be falsely `kept` while one tower is silent, if the other was down when a host hung
 - [Q940](bugs/Q940-overload-passes-for-a-cut.md): Overloaded hosts are excused as `cut_off`, though nothing was cut
 - [KB11](bugs/KB11-crash-between-records-and-a-restore.md): A crash between two records of the towers is `gone` after a restore
 - [KB13](bugs/KB13-slow-starts-pass-for-down.md): Some slow starts pass for `down`
 - [KB14](bugs/KB14-two-freezes-make-a-reading-young.md): Two freezes within 50 ms make a reading look young
+- [N406](bugs/N406-a-deaf-tower-is-a-witness.md): A run can be falsely `kept` while one tower is silent, if a host that hung could not reach the other
 - [KB10](bugs/KB10-replays-have-no-clock.md): An absence can still hide an overload or a crash
 - [KB17](bugs/KB17-leap-of-the-boot-clock.md): A leap of the boot clock reads as a pause
 - [KB16](bugs/KB16-crashed-guest-receiver-fails-its-list.md): One guest's crash fails all guests of its receiver
 - [KB35](bugs/KB35-brief-pause-in-the-head-start.md): A brief pause in the head start leaves a cohort in doubt
 - [KB36](bugs/KB36-needless-doubt-at-edges.md): Five edges leave needless doubt
+- [N104](bugs/N104-replaced-in-the-last-seconds.md): A host that gets an empty disk in the last seconds must be written off, though stand-ins had its phones
 
 ## Left over from fixes
 
