@@ -40,7 +40,6 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## The evidence of absence
 
-- [N401](bugs/N401-a-tower-that-was-down-is-a-witness.md): A run can be falsely `kept` while one tower is silent, if the other was down when a host hung
 - [Q940](bugs/Q940-overload-passes-for-a-cut.md): Overloaded hosts are excused as `cut_off`, though nothing was cut
 - [KB11](bugs/KB11-crash-between-records-and-a-restore.md): A crash between two records of the towers is `gone` after a restore
 - [KB13](bugs/KB13-slow-starts-pass-for-down.md): Some slow starts pass for `down`

@@ -241,6 +241,38 @@ bool may_lack_records_of_towers(Range segments, const Holdings& holdings,
   return !lacking.empty();
 }
 
+// Those whose time a tower had lived through when it made the last of these records. It records a
+// segment up to the lead before that ends.
+RangeSet lived_through(Range recorded, const RunSettings& settings) {
+  const Scenario& scenario = settings.scenario;
+  if (recorded.end >= scenario.segments) return RangeSet(recorded);
+  const std::uint64_t ahead = (kLead + settings.head_start()) / scenario.times().frame_length();
+  return RangeSet({recorded.begin, recorded.end - std::min(recorded.size(), ahead)});
+}
+
+// One tower has reported that it ran in them, or both have said all that they will of that time.
+RangeSet segments_witnessed(const RunSettings& settings, const Holdings& holdings,
+                            std::span<const Incarnation> records) {
+  const RangeSet all({0, settings.scenario.segments});
+  RangeSet witnessed;
+  RangeSet told_by_both = all;
+  for (std::uint32_t tower = 0; tower < kTowerWriters; ++tower) {
+    RangeSet recorded;
+    for (const auto& [writer, held] : holdings) {
+      if (writer.first == kFirstTowerWriter + tower) recorded.add(held.shared_with(all));
+    }
+    for (const Range range : recorded.ranges()) witnessed.add(lived_through(range, settings));
+    std::uint64_t reach = recorded.empty() ? 0 : recorded.ranges().back().end;
+    for (const Incarnation& record : records) {
+      if (record.host != kFirstTowerWriter + tower) continue;
+      reach = std::max<std::uint64_t>(reach, record.first_segment);
+    }
+    told_by_both = told_by_both.shared_with(lived_through({0, reach}, settings));
+  }
+  witnessed.add(told_by_both);
+  return witnessed;
+}
+
 }  // namespace
 
 RangeSet feed_failures_of(IncarnationId id, std::span<const Incarnation> records) {
@@ -331,25 +363,13 @@ std::map<std::uint32_t, RangeSet> unreported_segments(const ReportStore& store,
 std::map<std::uint32_t, RangeSet> unwitnessed_gaps(const RunSettings& settings,
                                                    const Holdings& holdings,
                                                    std::span<const Incarnation> records) {
-  const Scenario& scenario = settings.scenario;
-  const RangeSet all({0, scenario.segments});
-  std::uint64_t reach = 0;
+  const RangeSet all({0, settings.scenario.segments});
+  const RangeSet beyond = all.without(segments_witnessed(settings, holdings, records));
+  if (beyond.empty()) return {};
   std::vector<RangeSet> reported(settings.hosts);
   for (const auto& [writer, held] : holdings) {
-    const RangeSet segments = held.shared_with(all);
-    if (writer.first < settings.hosts) reported[writer.first].add(segments);
-    if (writer.first >= kFirstTowerWriter && !segments.empty()) {
-      reach = std::max(reach, segments.ranges().back().end);
-    }
+    if (writer.first < settings.hosts) reported[writer.first].add(held);
   }
-  for (const Incarnation& record : records) {
-    if (record.host >= kFirstTowerWriter)
-      reach = std::max<std::uint64_t>(reach, record.first_segment);
-  }
-  if (reach >= scenario.segments) return {};
-  // A tower records a segment up to the lead before that ends.
-  const std::uint64_t ahead = (kLead + settings.head_start()) / scenario.times().frame_length();
-  const RangeSet beyond({reach - std::min(reach, ahead), scenario.segments});
   std::map<std::uint32_t, RangeSet> gaps;
   for (std::uint32_t host = 0; host < settings.hosts; ++host) {
     RangeSet own = beyond.without(reported[host]);

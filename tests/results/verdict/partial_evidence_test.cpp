@@ -40,6 +40,21 @@ class Restart {
   std::size_t reports_of_the_tower() const { return of_the_tower_.size(); }
   RunDirectory& directory() { return run_.directory(); }
 
+  // The second tower. It has no record of that time, and then starts again.
+  void add_a_tower_that_was_down(Range down) {
+    const auto begin = static_cast<std::uint32_t>(down.begin);
+    const auto end = static_cast<std::uint32_t>(down.end);
+    std::vector<Report> reports;
+    reports.push_back(seal(Incarnation{.run = kRun, .host = kTower + 1, .id = 1}));
+    reports.push_back(seal(Incarnation{kRun, kTower + 1, 2, end, Incarnation::Previous{1, begin}}));
+    for (std::uint32_t segment = 0; segment < kSegments; ++segment) {
+      if (RangeSet(down).contains(segment)) continue;
+      const IncarnationId id = segment < begin ? 1 : 2;
+      reports.push_back(seal(SendRecord{kRun, kTower + 1, id, segment, RangeSet({0, 10})}));
+    }
+    run_.store(reports);
+  }
+
   // With all that the hosts have said, and the tower's first reports.
   Ruling with(std::size_t count) {
     std::vector<Report> reports = of_hosts_;
@@ -75,6 +90,24 @@ TEST(PartialEvidence, AHangIsNeverKeptWhereverTheTowersReportsStop) {
 
 TEST(PartialEvidence, ATowerThatOutlastedAHostsTimeAwayIsWitnessEnough) {
   EXPECT_EQ(Restart({2, 6}, /*has_hung=*/false).with(10), Ruling::kKept);
+}
+
+// N401.
+TEST(PartialEvidence, ATowerIsNoWitnessOfATimeInWhichItWasDown) {
+  for (const Range down : {Range{1, 10}, Range{4, 10}, Range{1, kSegments}}) {
+    Restart run({3, 9}, /*has_hung=*/true);
+    run.add_a_tower_that_was_down(down);
+    for (std::size_t count = 0; count < run.reports_of_the_tower(); ++count) {
+      ASSERT_NE(run.with(count), Ruling::kKept) << down.end << ", " << count;
+    }
+    EXPECT_EQ(run.with(run.reports_of_the_tower()), Ruling::kBroken);
+  }
+}
+
+TEST(PartialEvidence, BesideADeadTowerTheOtherMayBeDownAtAnotherTime) {
+  Restart run({2, 6}, /*has_hung=*/false);
+  run.add_a_tower_that_was_down({11, 13});
+  EXPECT_EQ(run.with(0), Ruling::kKept);
 }
 
 // Q308. A fetch takes the reports in no order.
