@@ -27,7 +27,6 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Operating a cluster
 
-- [N402](bugs/N402-a-fetch-unmarks-a-live-run.md): A fetch into the directory of a live `run --cluster` removes its `fetch-unfinished` for good
 - [N207](bugs/N207-status-misses-a-towers-full-disk.md): `status` says that a run could start while the only tower cannot write
 - [N208](bugs/N208-previews-are-all-in-memory.md): `report` holds every stored preview in memory
 - [N209](bugs/N209-add-hosts-replaces-keys.md): `add-hosts` on an older `cluster.toml` replaces a host's keys in silence

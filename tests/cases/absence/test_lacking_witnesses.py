@@ -61,3 +61,16 @@ def test_a_silent_host_that_a_relay_still_feeds_is_not_lost():
         verdict = run.result()
     found = verdict["verdict"], verdict["unreported_hosts"], verdict["hosts_gone"]
     conclude(found == ("incomplete", ["host-9"], []), f"{found}; {summary(verdict)}")
+
+
+@fault_case("N402", cores=1)
+def test_a_run_marks_its_directory_again_when_it_copies_more():
+    """The case removes the mark, as a fetch into that directory does when it ends."""
+    cluster = small_cluster(1, FORTY_PHONES).start().serving()
+    run = cluster.run("run", "--segments=100").on_air()
+    mark = run.out / "fetch-unfinished"
+    run.at(2)
+    need(mark.exists(), "the directory had no mark")
+    mark.unlink()
+    is_back = wait_for(mark.exists, 30)
+    conclude(is_back, f"the mark is back: {is_back}")

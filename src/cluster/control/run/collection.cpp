@@ -212,7 +212,10 @@ Collection::Collection(Loop& loop, Network& network, const ClusterDirectory& clu
 
 void Collection::note_arrival() {
   is_settled_ = false;
-  if (std::exchange(needs_mark_, false)) run_.begin_copy();
+  // Each time, since another fetch into this directory removes the mark as it ends.
+  if (!needs_mark_ || run_.is_partly_copied()) return;
+  run_.refuse_if_gone();
+  run_.begin_copy();
 }
 
 void Collection::verify_plans() {
@@ -283,6 +286,7 @@ Copy Collection::finish(Instant due, Duration limit, const StopRequest& stop,
   if (run_.is_partly_copied() && loop_.run_until(has_ended, stop.made() ? kPoll : kUsualWait)) {
     run_.end_copy();
   }
+  needs_mark_ = false;  // Nobody would remove it again.
   if (!copying_ && !plans_damaged_ && mirror_.is_open()) settle_rivals();
   copy.plans = run_.settings().scenario.segments - uncopied_.count();
   copy.round_trip = ledgers_.round_trip();
