@@ -14,6 +14,7 @@ Besides those of the changelog:
 - On Wi-Fi, a strict `plan_for` or a large `budget` no longer hides a slower rate that fits.
 - A new copy of a run whose plans were dropped keeps its verdict, and `run` no longer hangs on a busy machine once its reports are in.
 - A host with a full disk no longer slows down. A damaged table definition in a stored run is told as damage.
+- A host that gets an empty disk in the last seconds no longer leaves a run `incomplete` if stand-ins had its phones.
 - With signed layers, a decoder holds at most about 260 MiB of unverified packets. `receive --http` serves 512 downloads at once.
 - Only one capture is in memory at a time, and headings that end in "(PCell)" are read.
 - Sweeps hide a series by keyboard too, and name it in saved figures. The report gives the share without the excuse, and `explain` says when a phone is outside coverage.

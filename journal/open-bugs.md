@@ -49,7 +49,6 @@ each first. Where a fix left something over, the end of its file says what.
 - [KB16](bugs/KB16-crashed-guest-receiver-fails-its-list.md): One guest's crash fails all guests of its receiver
 - [KB35](bugs/KB35-brief-pause-in-the-head-start.md): A brief pause in the head start leaves a cohort in doubt
 - [KB36](bugs/KB36-needless-doubt-at-edges.md): Five edges leave needless doubt
-- [N104](bugs/N104-replaced-in-the-last-seconds.md): A host that gets an empty disk in the last seconds must be written off, though stand-ins had its phones
 
 ## Left over from fixes
 

@@ -137,7 +137,9 @@ class Inquest {
     const bool is_replaced = is_replaced_at(segments.end, own);
     const bool is_last = segments.end == scenario_.segments;
     if ((is_last || is_replaced) && was_stood_in_for(host, segments.end)) {
-      silence.is_still_fed = is_last && !is_unheard && seen_in(segments.end - 1).fed.contains(host);
+      // Once it is replaced, a link may be the successor's, and the old disk sends nothing more.
+      const bool may_report = !is_unheard && !(is_replaced && format_ > kFormatOfFirstStandIns);
+      silence.is_still_fed = is_last && may_report && seen_in(segments.end - 1).fed.contains(host);
       silence.is_taken_over = !silence.is_still_fed;
     }
     if (!silence.lost_from) {

@@ -365,6 +365,27 @@ TEST_F(StandInsTest, ASilentHomeThatIsStillFedMayHaveBeenLateSoTheVerdictWaitsFo
   EXPECT_EQ(json()["verdict"], "broken");
 }
 
+// N104.
+TEST_F(StandInsTest, NobodyWaitsForAHomeThatGotAnEmptyDiskInTheLastSegment) {
+  for (const std::uint32_t segment : {2, 3}) batch(0, segment).guests = {guests_of(1, {0, 4})};
+  batch(0, 3).children.add(Range::only(1));
+  std::erase_if(batches, [](const Batch& one) { return one.host == 1 && one.segment >= 2; });
+  std::vector reports{seal(Incarnation{.run = kRun, .host = 1, .id = 1})};
+  for (std::uint32_t segment = 0; segment < 4; ++segment) {
+    reports.push_back(seal(SendRecord{kRun, kFirstTowerWriter, 1, segment, RangeSet({0, 10})}));
+  }
+  run->store(reports);
+  EXPECT_EQ(json()["verdict"], "incomplete");
+
+  run->store({seal(Incarnation{.run = kRun, .host = 1, .id = 2, .first_segment = 4})});
+  EXPECT_EQ(json()["verdict"], "kept");
+  const ReportStore store(run->directory().outcomes_file(), ReportStore::Access::kReadOnly);
+  EXPECT_THAT(hosts_awaited(store, run->directory().settings()), testing::IsEmpty());
+
+  run->store({seal(Incarnation{.run = kRun, .id = 7, .unsaved = {{1, {2, 3}, 5}}})});
+  EXPECT_THAT(reasons(), testing::ElementsAre("host-2 has not reported segment 2."));
+}
+
 TEST_F(StandInsTest, AHostThatJoinedPlaysGuestsAndOwesNothing) {
   std::ranges::fill(home().outcomes, kDown);
   Batch joined = run->batch(6, 2);
