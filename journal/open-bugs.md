@@ -43,7 +43,6 @@ each first. Where a fix left something over, the end of its file says what.
 - [KB11](bugs/KB11-crash-between-records-and-a-restore.md): A crash between two records of the towers is `gone` after a restore
 - [KB13](bugs/KB13-slow-starts-pass-for-down.md): Some slow starts pass for `down`
 - [KB14](bugs/KB14-two-freezes-make-a-reading-young.md): Two freezes within 50 ms make a reading look young
-- [N406](bugs/N406-a-deaf-tower-is-a-witness.md): A run can be falsely `kept` while one tower is silent, if a host that hung could not reach the other
 - [KB10](bugs/KB10-replays-have-no-clock.md): An absence can still hide an overload or a crash
 - [KB17](bugs/KB17-leap-of-the-boot-clock.md): A leap of the boot clock reads as a pause
 - [KB16](bugs/KB16-crashed-guest-receiver-fails-its-list.md): One guest's crash fails all guests of its receiver
