@@ -30,7 +30,6 @@ each first. Where a fix left something over, the end of its file says what.
 - [N207](bugs/N207-status-misses-a-towers-full-disk.md): `status` says that a run could start while the only tower cannot write
 - [N208](bugs/N208-previews-are-all-in-memory.md): `report` holds every stored preview in memory
 - [N209](bugs/N209-add-hosts-replaces-keys.md): `add-hosts` on an older `cluster.toml` replaces a host's keys in silence
-- [N403](bugs/N403-second-run-before-the-last-roll.md): A second `run` can leave the first `incomplete`, if that lost a host in its last seconds
 - [Z2302](bugs/Z2302-paused-with-no-witness.md): On 1,000 machines, 121 outcomes were `paused` with no witness
 
 ## A late verdict

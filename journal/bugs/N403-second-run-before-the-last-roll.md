@@ -1,6 +1,6 @@
 # N403: A second `run` takes the air before the towers' last roll
 
-Status: open, with no case
+Status: open
 Found by: an independent tester, a model, who tried to break the fix of [Q305](Q305-second-run-ends-the-last-segment.md).
 
 ## How it showed
@@ -17,3 +17,7 @@ And the next run does not watch a host that it has left out, so it does not wait
 
 [The patch](../patches/hold-the-air-for-the-last-roll.patch) holds the air until the roll, also for a host that is left out. It has not been built or run.
 Beside a dead host it delays the next run by up to 5 s more. Several fault tests start a second run at just that time, and each must be checked for still striking what it means to.
+
+## Test
+
+`tests/cases`, case N403.

@@ -45,3 +45,18 @@ def test_status_does_not_say_that_a_run_could_start_while_the_air_is_taken():
     cluster.run("first", "--segments=600").on_air()
     status = as_json("status", cluster.path)
     conclude(not status["ready"] and "--replace" in status["obstacles"][-1], status["obstacles"])
+
+
+@fault_case("N403")
+def test_a_second_run_leaves_the_towers_time_for_their_last_roll():
+    """A host says goodbye near the end, and a second user asks until the air is free."""
+    cluster = small_cluster(2, FOUR_PHONES).start().serving()
+    first = cluster.run("first", "--segments=6", "--wait=12").on_air()
+    first.at(3.3)
+    cluster.stop("host-2")
+    first.at(4.5)
+    for number in range(100):
+        if not cluster.run(f"second-{number}", "--segments=1", "--min-hosts=1").refused():
+            break
+    verdict = first.result()
+    conclude(not verdict["unreported"], summary(verdict))
