@@ -90,6 +90,7 @@ Testers saw most of these once, or only read them. None has been traced. The [la
 - [KA26](bugs/KA26-cases-beside-a-busy-neighbour.md): Some cases fail beside a busy neighbour
 - [V430](bugs/V430-redialling-case-needs-a-fast-machine.md): Case H11 can fail on a much slower machine
 - Cases V470 and B100 [fail on a much slower machine](measurements/margins-of-0.8.md). Case Y14's script once missed 8,442 outcomes in the first segment, before any trial.
+- Case V173 failed once, with nine clusters and the linters on ten cores: the restarted host was in doubt for a failed feed. It passed with less load.
 - [KA27](bugs/KA27-margins-with-waves.md): Three schedules' margins were not counted again with waves
 - [KA28](bugs/KA28-fixes-without-a-test.md): Some fixes have no test that fails without them
 - [KA29](bugs/KA29-promise-check-left-gaps.md): The check of 0.6.0's promises left out the full crowd and several faults
