@@ -2,7 +2,6 @@
 
 #include <array>
 
-#include "core/scenario/tables/lag.h"
 #include "core/scenario/tables/left_out.h"
 #include "core/scenario/tables/written_times.h"
 
@@ -560,8 +559,7 @@ class ClockColumn {
   bool is_named_ = is_time_ || options_.skips || heading_has("seq");
   std::span<const Join::Reading> earlier_;
   std::vector<LeftOut> left_out_;
-  bool has_other_receivers_ = false;
-  bool gives_lengths_ = false;
+  bool has_other_receivers_ = false, gives_lengths_ = false;
   WrittenTimes times_;
   double interval_ = 1;  // In the column's unit.
   std::vector<Tick> ticks_;

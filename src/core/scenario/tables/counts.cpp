@@ -2,7 +2,6 @@
 
 #include "core/scenario/tables/intervals.h"
 #include "core/scenario/tables/left_out.h"
-#include "core/scenario/tables/summaries.h"
 #include "core/scenario/tables/written_times.h"
 
 namespace layercast::inline scenario {
@@ -162,9 +161,6 @@ static void take_differences(Table& table, std::vector<RowCounts>& rows,
 static std::vector<std::size_t> catch_up_rows(const Table& table,
                                               const std::vector<RowCounts>& intervals) {
   const double usual = usual_packets(intervals);
-  std::vector<std::size_t> times;
-  std::ranges::copy_if(table.unread, std::back_inserter(times),
-                       [&](std::size_t column) { return is_named_as_time(table, column); });
   std::vector<std::size_t> found;
   double lacking = 0;
   for (std::size_t row = 0; row + 2 < intervals.size(); ++row) {
@@ -176,10 +172,10 @@ static std::vector<std::size_t> catch_up_rows(const Table& table,
       const auto step = [&](std::size_t to) {
         return time_in(table.cell(to, column)) - time_in(table.cell(to - 1, column));
       };
-      return row > 0 && step(row + 1) > 0 && step(row + 2) > 0 &&
+      return row > 0 && is_named_as_time(table, column) && step(row + 1) > 0 && step(row + 2) > 0 &&
              explains(usual * ((step(row) + step(row + 1)) / step(row + 2) - 2));
     };
-    if (surplus > usual && (explains(lacking) || std::ranges::any_of(times, skips_as_many)))
+    if (surplus > usual && (explains(lacking) || std::ranges::any_of(table.unread, skips_as_many)))
       found.push_back(row);
     lacking = surplus < -usual / 10 ? lacking - surplus : 0;
   }

@@ -101,8 +101,7 @@ std::optional<HeadingLine> find_heading_line(std::string_view text,
   for (std::size_t number = 1; !text.empty() && values.empty(); ++number) {
     const std::string_view line = take_line(text);
     const bool is_remark = is_comment(line);
-    bool has_name = false;
-    bool has_value = false;
+    bool has_name = false, has_value = false;
     for (const char separator : kSeparators) {
       const auto cells = cells_of(line.substr(is_remark), separator);
       const bool holds_value = std::ranges::any_of(cells, is_value);

@@ -94,8 +94,7 @@ std::vector<bool> losses_come_last(const std::vector<TimedCounts>& intervals) {
     outages.push_back(std::exchange(open, {intervals[row].lost_time(), row, row}));
   }
   std::ranges::stable_sort(outages, std::greater(), &Outage::lost);
-  std::vector<bool> is_taken(intervals.size());
-  std::vector<bool> come_last(intervals.size());
+  std::vector<bool> is_taken(intervals.size()), come_last(intervals.size());
   for (const auto& [lost, first, last] : outages) {
     if (is_taken[first] || intervals[first].lost == 0) {
       if (last > first + 1) is_taken[last] = true;

@@ -11,8 +11,7 @@ struct TimedCounts {
     return lost == 0 ? 0 : length * std::min<double>(stretch * lost, sent) / sent;
   }
 
-  std::int64_t sent = 0;
-  std::int64_t lost = 0;
+  std::int64_t sent = 0, lost = 0;
   double length = 1;                     // In intervals.
   const SkippedRows* skipped = nullptr;  // If the table has no such row.
   double stretch = 1;                    // A lost packet lasts as long as so many of its mean ones.
@@ -20,8 +19,7 @@ struct TimedCounts {
 
 // The rows that sent nothing, and whose packets no other row holds.
 struct Silences {
-  std::size_t inside = 0;
-  std::size_t at_end = 0;
+  std::size_t inside = 0, at_end = 0;
   std::int64_t lost_at_end = 0;
   const SkippedRows* skipped = nullptr;  // The first of them that the table lacks.
   // The first that a slow spell of the sender and a late poll would explain too.

@@ -131,8 +131,7 @@ static std::vector<std::uint32_t> empty_rows(const Table& table) {
 // People set blocks apart by an empty row or two, and files begin and end with some.
 static void refuse_empty_rows(const Table& table, const std::vector<std::uint32_t>& empty,
                               bool are_flags, RowCounts counts) {
-  constexpr std::uint32_t kMostBetweenBlocks = 2;
-  constexpr std::uint32_t kMostAtAnEnd = 8;
+  constexpr std::uint32_t kMostBetweenBlocks = 2, kMostAtAnEnd = 8;
   constexpr std::int64_t kNegligible = 20;
   // Such flags need the empty rows to say anything.
   const bool are_all_alike = are_flags && (counts.lost == 0 || counts.lost == counts.sent);

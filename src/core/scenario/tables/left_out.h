@@ -38,8 +38,7 @@ void mark_outages(Table& table, const TraceOptions& options,
 void refuse_outages_left_out(const Table& table, const TraceOptions& options);
 
 struct LeftOut {
-  std::uint32_t rows = 0;
-  std::uint32_t of_outages = 0;
+  std::uint32_t rows = 0, of_outages = 0;
 };
 
 // Before each row that is read, and after the last.
@@ -57,5 +56,20 @@ void refuse_marks(const Table& table, std::size_t column, std::span<const std::u
 // The same for rows of counts or flags, all of whose packets `arrived` by their own account.
 void refuse_marks(const Table& table, std::size_t column, const std::vector<bool>& arrived,
                   TraceFormat format);
+
+// A row may also sum the table up. It shows by its word, or as a word in the last rows of a column
+// that numbers all other rows.
+std::optional<std::size_t> row_of_a_summary(const Table& table, std::size_t column);
+
+// The same of readings, whose own rows may have names too. So a late row takes two of three signs:
+// a statistic's word, a name where all others have digits, and a statistic of the readings above.
+std::optional<std::size_t> summary_of_readings(const Table& table, std::size_t readings);
+
+using Values = std::vector<std::int64_t>;
+// Of rows of values, those that in every column are the sum of the rows up to the next such, or up
+// to the table's edge, above or below. A sum is of three rows or more that are not all zeros.
+// In each column it may be off by `slack` times its first column. `no_sums` are sorted.
+std::vector<std::size_t> rows_of_sums(const std::vector<Values>& rows, double slack,
+                                      const std::vector<std::size_t>& no_sums = {});
 
 }  // namespace layercast::inline scenario

@@ -40,8 +40,7 @@ std::size_t count_of_outliers(Iterator begin, Iterator end) {
   bool are_customary = true;
   for (Iterator edge = begin, rest = after(edge); rest != end; edge = rest, rest = after(rest)) {
     const Iterator next = after(rest);
-    const double width = std::abs(*edge - *begin);
-    const double gap = std::abs(*rest - *edge);
+    const double width = std::abs(*edge - *begin), gap = std::abs(*rest - *edge);
     const double spread = std::abs(*(end - 1) - *rest);
     const bool piles_up = rest - edge > kFar * (next - rest);
     const bool is_crowd = rest - begin >= kLeastCrowd;

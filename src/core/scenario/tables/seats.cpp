@@ -3,7 +3,6 @@
 
 #include "core/scenario/tables/clock.h"
 #include "core/scenario/tables/left_out.h"
-#include "core/scenario/tables/summaries.h"
 
 namespace layercast::inline scenario {
 namespace {

@@ -108,11 +108,9 @@ void Table::check_comments(std::size_t column) const {
 
 void Table::check_last_line(std::span<const std::size_t> columns) const {
   if (rows.size() < 2 || rows.back().line != open_line) return;
-  const std::size_t last = rows.size() - 1;
-  const std::size_t column = rows.back().cells - 1;
+  const std::size_t last = rows.size() - 1, column = rows.back().cells - 1;
   if (std::ranges::count(columns, column) == 0) return;
-  const std::string_view own = cell(last, column);
-  const std::string_view above = cell(last - 1, column);
+  const std::string_view own = cell(last, column), above = cell(last - 1, column);
   const auto fell_too = [&](std::size_t other) {
     return other != column && 2 * value_of(cell(last, other)) < value_of(cell(last - 1, other));
   };

@@ -3,7 +3,7 @@
 
 #include "core/coding/plan.h"
 #include "core/scenario/tables/clock.h"
-#include "core/scenario/tables/summaries.h"
+#include "core/scenario/tables/left_out.h"
 #include "core/scenario/tables/written_times.h"
 
 namespace layercast::inline scenario {
@@ -83,11 +83,10 @@ static void refuse_column_of_units(const Table& table, const std::vector<std::si
                                    double bytes) {
   const auto is_in_bytes = [&](std::size_t at) { return mentions(table.label(at), "byte"); };
   if (std::ranges::all_of(layers, is_in_bytes)) return;
-  const bool has_bitrate = has_own_bitrate(table, bytes);
   for (const std::size_t column : table.unread) {
     const std::string_view unit = table.cell(0, column);
     if (!mentions(unit, R"(^(([km]i?|kilo|mega)b(ytes?|its?|ps)?|bits?|bps)(/s)?$)")) continue;
-    if (has_bitrate && mentions(unit, "[p/]s$")) continue;
+    if (mentions(unit, "[p/]s$") && has_own_bitrate(table, bytes)) continue;
     table.refuse(fmt::format("{} gives {} or another unit; sizes are each layer's own bytes. If "
                              "they are, put \"bytes\" in their headings",
                              table.describe(column), unit),
@@ -199,9 +198,8 @@ static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>&
       sizes.size() > 1 && are_resolutions(sizes[0]) && !are_resolutions(sizes[1]);
   const bool names_bitrates = sizes.size() > 1 && are_round(sizes[0]) && !are_round(sizes[1]) &&
                               bytes.front() > kAbove * usual;
-  if (table.headings.back().empty() && (is_far_below || names_pictures || names_bitrates)) {
+  if (table.headings.back().empty() && (is_far_below || names_pictures || names_bitrates))
     table.refuse("may be headings; if so, name them in `columns`, in quotes. " + kIfSegments, 0);
-  }
 
   for (const std::size_t column : table.unread) {
     if (const std::optional<std::size_t> row = row_of_a_summary(table, column))

@@ -1,6 +1,6 @@
-#include "core/scenario/tables/summaries.h"
-
 #include <array>
+
+#include "core/scenario/tables/left_out.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -74,9 +74,8 @@ struct Sum {
 // Marks each row that sums up those before it in this order. Rows that are marked take no part.
 void mark_sums(const std::vector<Values>& rows, std::span<const std::size_t> order, double slack,
                const std::vector<std::size_t>& no_sums, std::vector<bool>& is_sum) {
-  Sum part;
+  Sum part, all;
   Sum last_part;  // A sender and a receiver each sum it up.
-  Sum all;
   for (const std::size_t row : order) {
     if (is_sum[row]) continue;
     const bool may_be_sum = !std::ranges::binary_search(no_sums, row);

@@ -149,8 +149,7 @@ bool Table::split(std::string_view text, char separator) {
   const std::unique_ptr<csv_parser, decltype(&csv_free)> owner(&csv, csv_free);
   csv_set_delim(&csv, separator);
 
-  bool quoted = false;
-  bool opened_alone = false;
+  bool quoted = false, opened_alone = false;
   for (std::uint32_t number = 1; !text.empty(); ++number) {
     if (text.find_first_of("\r\n") == text.npos) open_line = number;
     std::string_view line = take_line(text);

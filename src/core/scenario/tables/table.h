@@ -150,8 +150,7 @@ inline const std::string kIfSegments =
 enum class TraceFormat { kReceivedSeq, kOneIsLost, kZeroIsLost, kCounts, kSegments };
 
 struct RowCounts {
-  std::int64_t sent = 0;
-  std::int64_t lost = 0;
+  std::int64_t sent = 0, lost = 0;
 };
 
 // What an empty row or flag stands for.
@@ -193,8 +192,7 @@ struct TraceOptions {
   std::optional<bool> totals, replies, restarts, late_polls;
   std::optional<Surplus> surplus;
   std::optional<double> slowest_rate;
-  bool even_rows = false;
-  bool short_outages = false;
+  bool even_rows = false, short_outages = false;
   Join after;                    // From the walk's previous file.
   bool may_keep_no_row = false;  // Since `where` may keep some of the walk's other files.
   bool scatters_losses = false;  // Of counts: evenly over their row, and not as one outage.

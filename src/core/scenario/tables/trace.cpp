@@ -1,7 +1,6 @@
 // Settles a trace's rows and columns, and reads flags.
 
 #include "core/scenario/tables/left_out.h"
-#include "core/scenario/tables/summaries.h"
 
 namespace layercast::inline scenario {
 
@@ -59,8 +58,7 @@ static TraceFile read_packets(Table& table, const TraceOptions& options) {
   if (!has_flags) return read_sequence(table, column, options);
   TraceFile trace{.column = table.describe(column)};
   std::vector<std::uint8_t>& lost = trace.lost;
-  bool is_packed = false;
-  bool has_lone_flags = false;
+  bool is_packed = false, has_lone_flags = false;
   for (std::size_t row = 0; row < table.rows.size(); ++row) {
     const std::string_view cell = table.cell(row, column);
     const std::size_t begin = lost.size();

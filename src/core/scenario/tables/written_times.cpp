@@ -69,8 +69,7 @@ double seconds_to_date(std::string_view date) {
 
 // From the last digits, as far as the text has them. NaN if a part is too large.
 double hhmmss_in(std::string_view text) {
-  double seconds = 0;
-  double unit = 1;
+  double seconds = 0, unit = 1;
   for (const double limit : {60, 60, 24}) {
     const double part = whole_of(take_last_digits(text, 2));
     if (part >= limit) return NAN;
