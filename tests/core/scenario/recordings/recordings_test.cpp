@@ -163,6 +163,16 @@ TEST_F(Recordings, FindAProbeInACaptureOfAnyUsualLink) {
   EXPECT_THAT(notes, Contains(HasSubstr("cut short")));
 }
 
+TEST_F(Recordings, ShowAnOutageAtTheEndOfARingThatHasComeRound) {
+  const auto frame = [](auto turn) { return ipv4(probe(turn)); };
+  const Frames older = frames_of(std::string(100, '.'), frame);
+  Frames newer = frames_of(std::string(100, 'x') + std::string(50, '.'), frame);
+  newer.emplace(2'005'000, Frame{ipv4("other traffic")});
+  Bytes truth(150, 0);
+  truth.resize(201, 1);
+  EXPECT_EQ(spots_in({pcap(newer), pcap(older)}, true).spots.at(0).fates, truth);
+}
+
 TEST_F(Recordings, ReadSteadyRtpAcrossATurnOfItsNumbers) {
   const std::string turns = std::string(30, '.') + "xx.x" + std::string(200, 'x') + "...";
   Frames frames = frames_of(turns, [](auto turn) { return ipv4(rtp(65500 + turn)); });
