@@ -225,6 +225,23 @@ def test_a_reading_that_stands_still_is_not_believed() -> None:
     sum_up()
 
 
+@case("N310")
+def test_stale_readings_add_up_and_show_beside_skips() -> None:
+    def log(stale: set[int]) -> list[str]:
+        draw, db, rows = random.Random(1), 15.0, ["Time,SINR"]
+        for second in range(3600):
+            db = db if second in stale else round(draw.gauss(15, 2), 1)
+            rows.append(f"{1700000000 + second},{db}")
+        return rows
+
+    minutes = {second for second in range(3600) if 100 <= second % 300 < 160}
+    refuses("twelve minutes apart", seats(log(minutes)), "stands still")
+    refuses("beside skips", seats(log(set(range(1000, 1720))), 'skips = "Time"'), "stands still")
+    once = log(set(range(100, 160)))
+    reads("one minute", seats(once), [float(row.split(",")[1]) for row in once[1:]])
+    sum_up()
+
+
 @case("Z2506")
 def test_a_row_that_stands_for_many_seats_is_not_read_as_one() -> None:
     for heading in "Count", "Anzahl", "% of area":

@@ -166,14 +166,16 @@ std::vector<std::uint32_t> take_out_unserved(Table& table, std::size_t column,
 // stays for so long only at an end of its range.
 void refuse_stale_readings(const Table& table, std::size_t column, const std::vector<double>& db) {
   constexpr double kLongerThanUsual = 20, kFewSeats = 0.02;
-  const auto is_time = [&](std::size_t other) { return is_named_as_time(table, other); };
-  if (std::ranges::none_of(table.unread, is_time)) return;
+  std::size_t time = 0;
+  while (time < table.headings.size() && !is_named_as_time(table, time)) ++time;
+  if (time == table.headings.size()) return;
   const auto [least, most] = std::ranges::minmax(db);
   const auto [rises, falls] = rises_and_falls(db, 1);
-  const double longest = db.size() * std::max(kLongerThanUsual / (rises + falls + 1), kFewSeats);
-  for (std::size_t row = 1, run = 1; row < db.size(); ++row) {
+  const double longest = db.size() * kLongerThanUsual / (rises + falls + 1);
+  for (std::size_t row = 1, run = 1, stale = 0; row < db.size(); ++row) {
     run = db[row] == db[row - 1] && db[row] > least && db[row] < most ? run + 1 : 1;
-    if (run <= longest) continue;
+    if (run > longest) stale += run - 1 <= longest ? run : 1;
+    if (stale <= kFewSeats * db.size()) continue;
     table.refuse(fmt::format("{} stands still, as when there is no service. Empty those cells, or "
                              "if they are readings, add {}",
                              table.describe(column), vouching_for(table, column)),
