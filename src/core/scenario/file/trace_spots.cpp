@@ -109,14 +109,27 @@ void refuse_numbers_without_a_gap(const std::string& source, RowCounts walk,
       "(--sent) or `first` (--first)");
 }
 
-// A file's times in ms, and its numbers. NaN if it has none.
+// A file's times, and its numbers. NaN if it has none.
 struct Piece {
   Stretch times, numbers;
 };
 
+// A unit that a file measured for itself is a little off, and that adds up from the clock's 0. So
+// files of about one unit all take the same.
+void put_times_in_ms(std::vector<Piece>& pieces) {
+  double unit_ms = NAN;
+  for (Piece& piece : pieces) {
+    Stretch& times = piece.times;
+    if (std::isnan(times.first)) continue;
+    if (!(std::abs(std::log2(times.unit_ms / unit_ms)) < 1)) unit_ms = times.unit_ms;
+    times = {times.first * unit_ms, times.last * unit_ms};
+  }
+}
+
 // As spots, pieces would lose the outages between them. Their names need not be in their order.
 void refuse_pieces_of_a_walk(std::vector<Piece> pieces) {
   constexpr double kMostNumbers = 3000, kMostMs = 60'000;
+  put_times_in_ms(pieces);
   const auto runs_on = [&](const Piece& one, const Piece& next) {
     const double ms = next.times.first - one.times.last;
     const double numbers = next.numbers.first - one.numbers.last;

@@ -55,9 +55,9 @@ class ClockColumn {
     if (!find_unit()) return std::nullopt;
     gives_lengths_ = clock_.is_time && (is_time_ || !may_be_total());
     if (are_whole_ && !gives_lengths_) return std::nullopt;
+    const double unit_ms = options_.interval_ms / interval_;
+    clock_.stretch = {times_.values[earlier_.size()], times_.values.back(), unit_ms};
     for (double& value : times_.values) value /= interval_;
-    clock_.stretch = {times_.values[earlier_.size()] * options_.interval_ms,
-                      times_.values.back() * options_.interval_ms};
     make_ticks();
     clock_.pause = std::max(has_packets_ ? pause_by_time(ticks_) : usual_pause(ticks_), 1.0);
     if (gives_lengths_ && has_packets_) find_late_rows();

@@ -198,9 +198,9 @@ struct TraceOptions {
   bool scatters_losses = false;  // Of counts: evenly over their row, and not as one outage.
 };
 
-// The first and last of a file's times, in ms, or of its numbers.
+// The first and last of a file's times, as written, or of its numbers.
 struct Stretch {
-  double first = NAN, last = NAN;
+  double first = NAN, last = NAN, unit_ms = 1;
 };
 
 struct TraceFile {
