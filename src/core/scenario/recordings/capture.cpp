@@ -101,6 +101,23 @@ void CaptureReader::add(double at_ms, const CapturedDatagram& datagram) {
   if (probe) way.probe.add(at_ms, *probe);
 }
 
+std::set<std::uint64_t> CaptureReader::starts_heard(bool of_probes) const {
+  std::set<std::uint64_t> starts;
+  for (const auto& [name, ways] : heard_) {
+    if (name.ssrc.has_value() == of_probes) continue;
+    for (const auto& [interface, way] : ways) {
+      if (way.is_stream()) starts.insert(way.probe.probe.value_or(name.ssrc.value_or(0)));
+    }
+  }
+  return starts;
+}
+
+bool CaptureReader::is_of_another_start(const CaptureReader& other) const {
+  const bool of_probes = !starts_heard(true).empty() || !other.starts_heard(true).empty();
+  const std::set<std::uint64_t> own = starts_heard(of_probes), its = other.starts_heard(of_probes);
+  return !own.empty() && !its.empty() && std::ranges::find_first_of(own, its) == own.end();
+}
+
 std::optional<StreamName> CaptureReader::the_one_stream() const {
   const auto streams_in = [](const std::map<StreamName, Ways>& all) {
     std::vector<StreamName> names;  // Probes come first.

@@ -4,6 +4,7 @@
 
 #include <compare>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -38,6 +39,8 @@ class CaptureReader {
   // It keeps none of the bytes.
   void add_piece(std::string_view bytes, std::vector<std::string>& notes);
   CapturedStream finish(std::vector<std::string>& notes) const;
+  // Whether both heard a probe, or else both RTP, but never from the same start of its sender.
+  bool is_of_another_start(const CaptureReader& other) const;
 
  private:
   // What came of one stream on one interface.
@@ -52,6 +55,8 @@ class CaptureReader {
   using Ways = std::map<std::uint32_t, Way>;
 
   void add(double at_ms, const CapturedDatagram& datagram);
+  // The ids of the probes, or the SSRCs.
+  std::set<std::uint64_t> starts_heard(bool of_probes) const;
   std::optional<StreamName> the_one_stream() const;
   Ways::const_iterator the_one_way(const Ways& ways) const;
 

@@ -20,6 +20,12 @@ struct Part {
   double ms = 0;
 };
 
+// The pieces of a walk that go with one start of the sender.
+struct Capture {
+  std::string pieces;  // Their names.
+  CaptureReader reader;
+};
+
 class SpotReader {
  public:
   void add(const std::string& name, std::string_view bytes, bool is_joined) {
@@ -34,8 +40,9 @@ class SpotReader {
             "is neither a probe's record nor a capture. A table needs `format` (--format) and "
             "`interval_ms` (--interval-ms)");
       }
-      pieces_ += (pieces_.empty() ? "" : "; ") + name;
-      capture_.add_piece(bytes, notes);
+      Capture& capture = capture_for(bytes, notes);
+      capture.pieces += (capture.pieces.empty() ? "" : "; ") + name;
+      capture.reader.add_piece(bytes, notes);
     });
   }
 
@@ -64,18 +71,31 @@ class SpotReader {
     for (const std::string& note : notes) read_.notes.push_back(fmt::format("{}: {}", name, note));
   }
 
+  Capture& capture_for(std::string_view bytes, std::vector<std::string>& notes) {
+    if (captures_.empty()) return captures_.emplace_back();
+    CaptureReader piece;
+    std::vector<std::string> said_later;
+    piece.add_piece(bytes, said_later);
+    for (std::size_t at = captures_.size(); at-- > 0;) {
+      if (!captures_[at].reader.is_of_another_start(piece)) return captures_[at];
+    }
+    notes.emplace_back("its sender had started again, so the time between the two is left out.");
+    return captures_.emplace_back();
+  }
+
   void end_capture() {
-    if (pieces_.empty()) return;
-    if (parts_.empty())
-      why_nothing_ = "holds neither a `layercast probe` nor an RTP stream over UDP";
-    in_file(pieces_, [&](std::vector<std::string>& notes) {
-      CapturedStream stream = std::exchange(capture_, {}).finish(notes);
-      const Recording::Stretch listened = stream.recording.listened;
-      if (const std::optional<double> origin = stream.recording.since_1970_ms)
-        read_.captured.push_back({*origin + listened.from_ms, *origin + listened.to_ms});
-      add_part(pieces_, stream.name.value_or(StreamName()), std::move(stream.recording), notes);
-    });
-    pieces_.clear();
+    for (Capture& capture : std::exchange(captures_, {})) {
+      if (parts_.empty())
+        why_nothing_ = "holds neither a `layercast probe` nor an RTP stream over UDP";
+      in_file(capture.pieces, [&](std::vector<std::string>& notes) {
+        CapturedStream stream = std::exchange(capture.reader, {}).finish(notes);
+        const Recording::Stretch listened = stream.recording.listened;
+        if (const std::optional<double> origin = stream.recording.since_1970_ms)
+          read_.captured.push_back({*origin + listened.from_ms, *origin + listened.to_ms});
+        add_part(capture.pieces, stream.name.value_or(StreamName()), std::move(stream.recording),
+                 notes);
+      });
+    }
   }
 
   void add_part(const std::string& name, const StreamName& stream, Recording recording,
@@ -115,8 +135,7 @@ class SpotReader {
   std::optional<std::pair<std::string, StreamName>> first_;  // That heard anything.
   std::string why_nothing_ =
       "no packet of a probe was heard, so check its address and the interface";
-  CaptureReader capture_;
-  std::string pieces_;  // The names of those that it has read.
+  std::vector<Capture> captures_;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <functional>
 
 #include "core/base/error.h"
@@ -201,6 +202,28 @@ TEST_F(Recordings, NameWhatIsWrongWithACapture) {
   EXPECT_THAT(refusal(pcap({{0, Frame{ipv4("other traffic")}}})), HasSubstr("neither"));
   EXPECT_THAT(refusal(pcap({{0, Frame{}}}, 127)), HasSubstr("monitor mode"));
   EXPECT_THAT(refusal(pcap({}).substr(0, 9)), HasSubstr("damaged capture"));
+}
+
+TEST_F(Recordings, JoinCapturesBetweenWhichTheSenderStartedAgain) {
+  const auto piece = [](std::string_view turns, std::uint64_t id) {
+    return pcap(frames_of(turns, [&](std::uint64_t turn) {
+      return ipv4(std::string(as_text(probe_datagram({{id, 10'000'000}, turn, turn}, 60))));
+    }));
+  };
+  const std::string first = piece("..x.", 7), second = piece("xxxxxx..", 7);
+  const std::string again = piece(".xx.", 8);
+  const Bytes truth{0, 0, 1, 0, 1, 1, 0, 0, 0, 1, 1, 0};
+  EXPECT_EQ(spots_in({first, second, again}, true).spots.at(0).fates, truth);
+  EXPECT_EQ(spots_in({second, again, first}, true).spots.at(0).fates, truth);
+
+  const auto of_source = [](std::uint32_t source) {
+    const auto frame = [&](std::uint64_t turn) { return ipv4(rtp(turn, source)); };
+    return pcap(frames_of(std::string(30, '.') + "xx...", frame));
+  };
+  const RecordedSpots walk = spots_in({of_source(1), of_source(2)}, true);
+  EXPECT_EQ(walk.spots.at(0).fates.size(), 70);
+  EXPECT_EQ(std::ranges::count(walk.spots.at(0).fates, 1), 4);
+  EXPECT_THAT(walk.notes, Contains(HasSubstr("started again")));
 }
 
 TEST_F(Recordings, NeverMergeOrMixStreams) {
