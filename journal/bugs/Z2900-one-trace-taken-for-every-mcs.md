@@ -17,7 +17,7 @@ A record cannot say in which MCS it was sent, since UDP does not know.
 ## Fix
 
 On a standard carrier with several MCS or rates, a group's `trace` is refused. The message asks for the one in which it was recorded, or for a trace of each.
-Whoever gives `mode_trace` or `mode_loss` has said how the modes differ, and is not asked. Stored runs are read as before.
+Whoever gives `mode_trace` or `mode_loss` was at first not asked, which was [N308](N308-one-mode-trace-turns-off-the-check.md). Stored runs are read as before.
 
 The first fix also let `coding.mode` pass. That was wrong, since the best single mode and a report's advice try the other modes too.
 
@@ -31,4 +31,4 @@ With `[[mode]]` tables nothing changes. Their author writes each mode, and the r
 
 ## Test
 
-`PacketShapes.ATraceIsNotTakenForEveryMcs`. With `SLOW` and `CARRIERS`, case T700's generator now says by an empty `mode_loss` that its trace stands for every mode.
+`PacketShapes.ATraceIsNotTakenForEveryMcs`. With `SLOW` and `CARRIERS`, case T700's generator now says by a `mode_loss` of 0 that its trace stands for every mode.

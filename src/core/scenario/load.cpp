@@ -97,8 +97,17 @@ void note_rows(const Scenario& scenario, std::size_t rows, std::vector<std::stri
 // For a standard carrier, before the planner has picked among its modes.
 void note_channels_alike_in_all_modes(const Scenario& scenario, std::vector<std::string>& notes) {
   if (scenario.modes.size() < 2 || !scenario.coding.modes.empty()) return;
+  const auto adds_nothing = [](const ModeLoss& mode) {
+    return !mode.trace && mode.extra.ends().worst == 0;
+  };
   for (const Group& group : scenario.groups) {
-    if (!group.loss.modes.empty()) continue;
+    const std::vector<ModeLoss>& modes = group.loss.modes;
+    if (!group.loss.radio && std::ranges::count_if(modes, adds_nothing) > 1) {
+      notes.push_back("group " + group.place_name() +
+                      ": without sinr_db, it loses alike in each MCS or rate to which mode_loss "
+                      "and mode_trace add nothing. Leave the carrier only those that you know.");
+    }
+    if (!modes.empty()) continue;
     notes.push_back("group " + group.place_name() +
                     ": without sinr_db, it loses no more in the fastest MCS or rate than in the "
                     "slowest. If its losses were measured, leave the carrier only that one.");

@@ -91,10 +91,12 @@ def some_keys(seed, more_bytes=0):
         keys["group"] = [each | some_seats(draw, "carrier" in keys) for each in keys["group"]]
     elif os.environ.get("CARRIERS"):
         keys["carrier"] = draw.choice(SMALL_CARRIERS)
+        modes = [f"mcs-{mcs}" for mcs in keys["carrier"].get("mcs", [])]
+        modes += [f"{rate}-mbps" for rate in keys["carrier"].get("rates", [])]
         for each in keys["group"]:
             if "trace" in each:
                 # Says that the trace stands for every mode.
-                each["mode_loss"] = {}
+                each["mode_loss"] = dict.fromkeys(modes, 0)
     elif draw.random() < 0.4:
         keys |= {"mode": TWO_MODES, "coding": {"bearers": draw.choice(["fixed", "free"])}}
         events[0]["mode_loss"] = {"fast": draw.choice([0.1, 0.7])}

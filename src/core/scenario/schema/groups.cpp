@@ -12,6 +12,21 @@
 namespace layercast::inline scenario {
 namespace {
 
+// Taken for a second MCS, a trace would let the planner send in the faster at no cost.
+void keep_trace_to_one_mcs(const Setting& table, const Scenario& scenario) {
+  if (!table["trace"] || !scenario.packet_choice) return;
+  std::vector<std::size_t> unmeasured;
+  for (std::size_t mode = 0; mode < scenario.modes.size(); ++mode) {
+    const std::string& name = scenario.modes[mode].name;
+    if (!table["mode_trace"][name] && !table["mode_loss"][name]) unmeasured.push_back(mode);
+  }
+  if (unmeasured.size() < 2) return;
+  table["trace"].refuse(
+      "shows the losses of one MCS or rate, but would stand for several. Leave the carrier only "
+      "the one in which it was recorded, or give each other its own, as in mode_trace." +
+      scenario.modes[unmeasured.back()].name + " = { file = ... }");
+}
+
 LossModel read_group_channel(const Setting& document, const Setting& table,
                              const Scenario& scenario, Attachments& attachments) {
   std::vector<std::string_view> keys{"name",     "phones",  "target_layer",
@@ -20,6 +35,7 @@ LossModel read_group_channel(const Setting& document, const Setting& table,
   if (attachments.are_stored()) keys.insert(keys.end(), {"assumed", "place"});
   LossModel model = read_channel(table, keys, scenario, attachments);
   model.cell_fades = read_shared_fades(document["shared_fades"]);
+  keep_trace_to_one_mcs(table, scenario);
   return model;
 }
 
@@ -74,21 +90,10 @@ std::uint32_t read_target(const Setting& target, const Video& video, std::size_t
   return target[video.streams[stream].name].whole(0, layers);
 }
 
-// Taken for every MCS, a trace would let the planner send in the fastest at no cost.
-void refuse_trace_of_unknown_mcs(const Setting& table, const Scenario& scenario) {
-  if (!table["trace"] || table["mode_trace"] || table["mode_loss"]) return;
-  if (!scenario.packet_choice || scenario.modes.size() < 2) return;
-  table["trace"].refuse(
-      "shows the losses of one MCS or rate, but the carrier has several. Leave the carrier only "
-      "the one in which it was recorded, or give each its own, as in mode_trace." +
-      scenario.modes.front().name + " = { file = ... }");
-}
-
 // One for each stream that it watches, with at least one phone.
 std::vector<Group> read_rows(const Setting& document, const Setting& table,
                              const Scenario& scenario, Attachments& attachments) {
   Group all{.loss = read_group_channel(document, table, scenario, attachments)};
-  refuse_trace_of_unknown_mcs(table, scenario);
   // A row's name holds two of the user's.
   all.name = table["place"] ? table["name"].text() : read_item_name(table["name"]);
   if (all.name.size() > 2 * kMaxNameBytes + 1) table["name"].refuse("is too long");
