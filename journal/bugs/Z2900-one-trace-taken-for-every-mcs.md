@@ -19,7 +19,7 @@ A record cannot say in which MCS it was sent, since UDP does not know.
 On a standard carrier with several MCS or rates, a group's `trace` is refused. The message asks for the one in which it was recorded, or for a trace of each.
 Whoever gives `mode_trace` or `mode_loss` was at first not asked, which was [N308](N308-one-mode-trace-turns-off-the-check.md). Stored runs are read as before.
 
-The first fix also let `coding.mode` pass. That was wrong, since the best single mode and a report's advice try the other modes too.
+The first fix also let `coding.mode` pass. That was wrong, since the best single mode and a report's advice try the other modes too. [N309](N309-trace-beside-a-fixed-mode.md) lets it pass soundly.
 
 | Option | Result |
 |---|---|

@@ -12,8 +12,9 @@
 namespace layercast::inline scenario {
 namespace {
 
-// Taken for a second MCS, a trace would let the planner send in the faster at no cost.
-void keep_trace_to_one_mcs(const Setting& table, const Scenario& scenario) {
+// Taken for a second MCS, a trace would let the planner send in the faster at no cost. Where
+// `coding.mode` says which it is, the others lose everything, so that no offer rests on them.
+void keep_trace_to_one_mcs(const Setting& table, const Scenario& scenario, LossModel& model) {
   if (!table["trace"] || !scenario.packet_choice) return;
   std::vector<std::size_t> unmeasured;
   for (std::size_t mode = 0; mode < scenario.modes.size(); ++mode) {
@@ -21,10 +22,20 @@ void keep_trace_to_one_mcs(const Setting& table, const Scenario& scenario) {
     if (!table["mode_trace"][name] && !table["mode_loss"][name]) unmeasured.push_back(mode);
   }
   if (unmeasured.size() < 2) return;
-  table["trace"].refuse(
-      "shows the losses of one MCS or rate, but would stand for several. Leave the carrier only "
-      "the one in which it was recorded, or give each other its own, as in mode_trace." +
-      scenario.modes[unmeasured.back()].name + " = { file = ... }");
+  const std::vector<std::uint8_t>& fixed = scenario.coding.modes;
+  const auto may_be_sent = [&](std::size_t mode) {
+    return fixed.empty() || std::ranges::count(fixed, mode) > 0;
+  };
+  if (std::ranges::count_if(unmeasured, may_be_sent) > 1) {
+    table["trace"].refuse(
+        "shows the losses of one MCS or rate, but would stand for several. Leave the carrier only "
+        "the one in which it was recorded, or give each other its own, as in mode_trace." +
+        scenario.modes[unmeasured.back()].name + " = { file = ... }");
+  }
+  model.modes.resize(scenario.modes.size());
+  for (const std::size_t mode : unmeasured) {
+    if (!may_be_sent(mode)) model.modes[mode].extra.add(LossRange{1, 1});
+  }
 }
 
 LossModel read_group_channel(const Setting& document, const Setting& table,
@@ -35,7 +46,7 @@ LossModel read_group_channel(const Setting& document, const Setting& table,
   if (attachments.are_stored()) keys.insert(keys.end(), {"assumed", "place"});
   LossModel model = read_channel(table, keys, scenario, attachments);
   model.cell_fades = read_shared_fades(document["shared_fades"]);
-  keep_trace_to_one_mcs(table, scenario);
+  keep_trace_to_one_mcs(table, scenario, model);
   return model;
 }
 

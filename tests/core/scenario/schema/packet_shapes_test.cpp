@@ -159,8 +159,12 @@ TEST_F(PacketShapes, ATraceIsNotTakenForEveryMcs) {
   const std::string group = "group=[{name='all',phones=100,target_layer=2,trace=" + trace + "}]";
   for (const std::string& text : {kLte, k5g, kNr, kWifi})
     EXPECT_THAT(refusal(text, {group}), HasSubstr("all.trace: shows the losses of one MCS"));
+  EXPECT_THAT(refusal(kLte, {group, "coding.mode=['mcs-4','mcs-20']"}),
+              HasSubstr("the losses of one MCS"));
   // Offers and advice try the other modes too.
-  EXPECT_THAT(refusal(kLte, {group, "coding.mode=mcs-4"}), HasSubstr("the losses of one MCS"));
+  const Scenario fixed = load(kLte, {group, "coding.mode=mcs-4"}).scenario;
+  EXPECT_EQ(fixed.groups[0].loss.modes.at(0).extra.at(0), 0);
+  EXPECT_EQ(fixed.groups[0].loss.modes.at(1).extra.at(0), 1);
   for (const std::string& settled :
        std::vector<std::string>{"carrier.mcs=[4]", "group.all.mode_loss.mcs-20=0.5",
                                 "group.all.mode_trace.mcs-20=" + trace}) {
