@@ -430,6 +430,12 @@ class ClockColumn {
     add_places(clock_.skipped_before());
     if (!gives_lengths_ || ticks_.size() < 2) return;
     const Waits waits = find_waits(ticks_, options_.interval_ms);
+    for (const auto& [index, wait] : waits.before_outages) {
+      const std::size_t row = row_at(index);
+      if (!has_packets_ || index < earlier_.size() || rows_[row].is_lost) continue;
+      clock_.held.push_back({row, wait});
+      if (wait * options_.interval_ms > kLongestDelayMs) clock_.late.push_back(row);
+    }
     if (steady_step && !waits.has_slow_spell) {
       if (std::abs(*steady_step - 1) > kSameRate) clock_.steps = {{0, *steady_step}};
       return;

@@ -167,6 +167,19 @@ void keep_outages_whole(Ticks ticks, double pause, std::vector<double>& missing)
   }
 }
 
+// By how much sooner a tick came than the lost packets before it allow, at the pace around them.
+double time_made_up(Ticks ticks, std::size_t at, double blur) {
+  constexpr std::size_t kAround = 128;
+  const double places = places_before(ticks, at), gap = gap_before(ticks, at);
+  if (places < 2 || places - gap <= blur) return 0;
+  double pace = 1;
+  for (const Ticks side : {ticks.first(at).last(std::min(at, kAround)),
+                           ticks.subspan(at, std::min(ticks.size() - at, kAround))}) {
+    if (side.size() > 2) pace = std::min(pace, usual_step(side, span_of(side) / 8));
+  }
+  return pace * places - gap > blur ? pace * places - gap : 0;
+}
+
 }  // namespace
 
 double even_step(Ticks ticks) {
@@ -282,7 +295,13 @@ Waits find_waits(Ticks ticks, double interval_ms) {
     if (waited[at] >= 1) continue;
     const double most = waited[peak];
     if (most > 2 * waits.blur && (2 * jump < most || ticks[at].time - ticks[peak].time > most)) {
-      std::ranges::fill(std::span(waited).subspan(begin, at - begin), 0);
+      double made_up = 0;
+      for (std::size_t one = at; one-- > begin;) {
+        made_up += time_made_up(ticks, one + 1, waits.blur);
+        waited[one] = std::min(waited[one], made_up);
+        for (std::size_t row = 0; made_up > 0 && row < ticks[one].rows; ++row)
+          waits.before_outages.push_back({ticks[one].row + row, waited[one]});
+      }
       waits.has_slow_spell = true;
     }
     begin = peak = at + 1;

@@ -62,20 +62,22 @@ MissingRows find_missing_rows(Ticks ticks);
 // The first tick at which the time goes back or stands still, so that the lag falls for good.
 std::optional<std::size_t> find_repeated_rows(Ticks ticks);
 
-// A long wait comes at once and ends in a burst. A lag that comes or goes slowly is the sender's
-// own pace: a slow spell, and then a fast one. No row may be missing.
-struct Waits {
-  std::vector<double> of_ticks;
-  double blur = 0;
-  bool has_slow_spell = false;
-};
-
-Waits find_waits(Ticks ticks, double interval_ms);
-
 struct HeldRow {
   std::size_t row;
   double wait;
 };
+
+// A long wait comes at once and ends in a burst. A lag that comes or goes slowly is the sender's
+// own pace: a slow spell, and then a fast one. But what an outage alone makes up for counts as a
+// wait, since nothing shows that the sender was fast then. No row may be missing.
+struct Waits {
+  std::vector<double> of_ticks;
+  double blur = 0;
+  bool has_slow_spell = false;
+  std::vector<HeldRow> before_outages;  // Those whose waits show only in that way.
+};
+
+Waits find_waits(Ticks ticks, double interval_ms);
 
 // The rows whose lag rose by over `most` at once, until it fell back in a burst or they were
 // overtaken. Here each tick is one row, and their times need not rise.

@@ -310,6 +310,29 @@ TEST(ReplayByTime, ASlowSpellThatIsMadeUpForIsNoDelay) {
   }
 }
 
+// An outage of 4 s, before which the delay grows by `more_ms` with each of `packets`.
+std::string outage_after_delays(bool has_flags, int packets, int more_ms, const auto& sent_ms) {
+  return table(has_flags ? "time,lost" : "time,seq", 8000, [&](int row) -> std::string {
+    if (row >= 3000 && row < 3200) return has_flags ? ",1" : "";
+    const int delay_ms = row < 3000 ? more_ms * std::max(row - 2999 + packets, 0) : 0;
+    return fmt::format("{},{}", sent_ms(row) + delay_ms, has_flags ? 0 : row);
+  });
+}
+
+TEST(ReplayByTime, ADelayThatGrowsBeforeAnOutageDoesNotShortenIt) {
+  const auto sent_ms = [](int row) { return 20 * row; };
+  for (const bool has_flags : {false, true}) {
+    for (const auto& ramp : {std::pair(100, 4), {5, 90}, {300, 10}}) {
+      const ReadWalk walk = read(outage_after_delays(has_flags, ramp.first, ramp.second, sent_ms),
+                                 has_flags ? kFlags : kNumbers);
+      const int late = std::max(ramp.first - 500 / ramp.second, 0);
+      SCOPED_TRACE(fmt::format("{} packets, flags {} {}", ramp.first, has_flags, walk.refusal));
+      EXPECT_NEAR(walk.longest_outage_ms, 4000 + 20 * late, 60);
+      EXPECT_NEAR(walk.seconds, 160, 0.1);
+    }
+  }
+}
+
 TEST(ReplayByTime, APauseAmongWholeFlagsCountsOnlyInAnOutage) {
   for (const int lost_from : {500, 995}) {
     const std::string text = table("time,lost", 2000, [&](int row) {
