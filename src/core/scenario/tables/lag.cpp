@@ -286,6 +286,9 @@ Waits find_waits(Ticks ticks, double interval_ms) {
   Waits waits{std::vector<double>(ticks.size()), std::max(1.5 * pause, kJitterMs / interval_ms)};
   std::vector<double>& waited = waits.of_ticks;
   const std::optional<Floor> floor = steady_floor(ticks, pause);
+  // With no floor to show where a wait began, all earlier ticks move, and the outage stays whole.
+  for (std::size_t at = ticks.size() - 1; !floor && at > 0; --at)
+    waited[at - 1] = waited[at] + time_made_up(ticks, at, waits.blur);
   if (!floor) return waits;
   for (std::size_t at = 0; at < ticks.size(); ++at) waited[at] = floor->delay(at) * floor->step();
   double jump = 0;

@@ -333,6 +333,12 @@ TEST(ReplayByTime, ADelayThatGrowsBeforeAnOutageDoesNotShortenIt) {
   }
 }
 
+TEST(ReplayByTime, ADelayDoesNotShortenTheOutageOfAnUnsteadySender) {
+  const auto sent_ms = [](int row) { return 20 * row - 10 * std::max(row - 6500, 0); };
+  const ReadWalk walk = read(outage_after_delays(false, 100, 4, sent_ms), kNumbers);
+  EXPECT_NEAR(walk.longest_outage_ms, 4000, 100) << walk.refusal;
+}
+
 TEST(ReplayByTime, APauseAmongWholeFlagsCountsOnlyInAnOutage) {
   for (const int lost_from : {500, 995}) {
     const std::string text = table("time,lost", 2000, [&](int row) {
