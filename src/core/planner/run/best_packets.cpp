@@ -4,7 +4,9 @@
 #include <cmath>
 
 #include "core/base/parallel.h"
+#include "core/planner/planner.h"
 #include "core/planner/run/smallest_budget.h"
+#include "core/scenario/open_profile.h"
 #include "core/scenario/packet_choice.h"
 #include "core/scenario/planned_events.h"
 
@@ -62,11 +64,7 @@ Choice best_of(std::span<const Scenario> shaped) {
   return other.share < as_asked.share ? other : as_asked;
 }
 
-}  // namespace
-
-Scenario with_best_packets(const Scenario& scenario) {
-  if (!scenario.packet_choice || scenario.packet_choice->shapes.size() == 1) return scenario;
-  const std::vector<Scenario> shaped = in_each_shape(scenario);
+const Scenario& with_least_air_time(std::span<const Scenario> shaped) {
   // Those are Wi-Fi's slowest rates.
   const auto roomy = std::ranges::find_if_not(shaped, lacks_room_for_budget);
   if (roomy != shaped.begin() && roomy != shaped.end()) {
@@ -74,6 +72,28 @@ Scenario with_best_packets(const Scenario& scenario) {
       return *choice.shaped;
   }
   return *best_of(shaped).shaped;
+}
+
+bool fits_its_budget(Scenario shaped) {
+  shaped.best_effort = false;
+  meet_neediest_profiles(shaped);
+  return !must_refuse(Planner::on_leanest_bearers(shaped));
+}
+
+}  // namespace
+
+Scenario with_best_packets(const Scenario& scenario) {
+  if (!scenario.packet_choice || scenario.packet_choice->shapes.size() == 1) return scenario;
+  const std::vector<Scenario> shaped = in_each_shape(scenario);
+  const Scenario& cheapest = with_least_air_time(shaped);
+  const std::size_t slower = &cheapest - shaped.data();
+  const PacketChoice& choice = *scenario.packet_choice;
+  if (!choice.has_budget || !choice.standard.has_one_mode || slower == 0) return cheapest;
+  // Wi-Fi's budget counts frames, and a slower rate loses fewer of them.
+  for (std::size_t index = slower + 1; index-- > 0;) {
+    if (fits_its_budget(shaped[index])) return shaped[index];
+  }
+  return cheapest;
 }
 
 }  // namespace layercast::inline planner

@@ -78,6 +78,17 @@ TEST_F(BestPackets, OnWifiHaveTheFastestRateThatThePromisedSeatsHear) {
   EXPECT_EQ(scenario.modes.front().name, "24-mbps");
 }
 
+TEST_F(BestPackets, OnWifiHaveASlowerRateIfOnlyThatFitsTheBudget) {
+  const std::string text = kLte + "sinr_db = 18\nfading = { doppler_hz = 5, profile = 'flat' }";
+  const auto within = [&](const std::string& budget) {
+    return best(text, {kWifi, "video.layer_kbps=500", "group.all.phones=300", budget});
+  };
+  const Scenario ample = within("budget=100");
+  EXPECT_EQ(ample.modes.front().name, "24-mbps");
+  EXPECT_GT(min_budget(ample).value_or(0), 55);
+  EXPECT_LE(min_budget(within("budget=55")).value_or(100), 55);
+}
+
 // The shares that lose a packet, and that lose two in a row.
 TEST_F(BestPackets, AreLostByThePlannersPathsAsByThePhones) {
   constexpr std::uint64_t kBatches = 20;
