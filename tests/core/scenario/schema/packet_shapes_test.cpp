@@ -182,10 +182,9 @@ TEST_F(PacketShapes, ATraceStandsForOnlyOneOfTheModesThatHaveNoLossesOfTheirOwn)
   const std::string trace = "{file='walk.txt',format='1-is-lost',interval_ms=5}";
   const std::string group = "group=[{name='all',phones=100,target_layer=2,trace=" + trace + "}]";
   const std::string three = "carrier.mcs=[4,9,20]", last = "group.all.mode_loss.mcs-20=0.9";
-  for (const std::string& own :
-       std::vector<std::string>{"group.all.mode_trace.mcs-4=" + trace,
-                                "group.all.mode_trace.mcs-9=" + trace,
-                                "group.all.mode_loss.mcs-9=0.3"}) {
+  for (const std::string& own : std::vector<std::string>{"group.all.mode_trace.mcs-4=" + trace,
+                                                         "group.all.mode_trace.mcs-9=" + trace,
+                                                         "group.all.mode_loss.mcs-9=0.3"}) {
     EXPECT_THAT(refusal(kLte, {group, three, own}), HasSubstr("as in mode_trace.mcs-20"));
     EXPECT_EQ(refusal(kLte, {group, three, own, last}), "accepted");
   }
