@@ -5,7 +5,9 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Stand-ins that lack room
 
+- [N501](bugs/N501-hiccups-withdraw-all-room.md): After a few hiccups, idle hosts refuse a slow host's phones for up to 48 s
 - [Z2301](bugs/Z2301-a-full-stand-in-leaves-a-few-guests-out.md): After the whole loss that `run` left room for, a full stand-in can leave a few of its guests unplayed for ten segments
+- [Q203](bugs/Q203-the-first-lapse-takes-all-room.md): When two hosts slow down together, the first can take all room, and the second keeps missing
 
 ## Plans that may be too small
 
@@ -27,6 +29,8 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Operating a cluster
 
+- [N503](bugs/N503-a-lock-on-dev-null.md): Another program's lock on `/dev/null` keeps receivers from playing
+- [N204](bugs/N204-an-added-host-has-no-machine.md): Under `--stand-ins auto`, an added host stands in for a host on its own core
 - [N207](bugs/N207-status-misses-a-towers-full-disk.md): `status` says that a run could start while the only tower cannot write
 - [N208](bugs/N208-previews-are-all-in-memory.md): `report` holds every stored preview in memory
 - [N209](bugs/N209-add-hosts-replaces-keys.md): `add-hosts` on an older `cluster.toml` replaces a host's keys in silence
@@ -38,6 +42,7 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## The evidence of absence
 
+- [N502](bugs/N502-two-pauses-break-a-run.md): Two brief pauses on two hosts make a run `broken`
 - [Q940](bugs/Q940-overload-passes-for-a-cut.md): Overloaded hosts are excused as `cut_off`, though nothing was cut
 - [KB11](bugs/KB11-crash-between-records-and-a-restore.md): A crash between two records of the towers is `gone` after a restore
 - [KB13](bugs/KB13-slow-starts-pass-for-down.md): Some slow starts pass for `down`

@@ -15,9 +15,7 @@ Where hosts share cores, the probe counts all time at a lowered priority as thei
 
 ## What is left
 
-The script of Q203 passed in two runs of three. In the third, `--fit` chose 90,500 phones and not 63,000. The host that failed first had all its phones moved, and the second kept missing.
-2,011 of the first one's phones were also out for up to four segments. That was not traced. It looks as if the stand-ins offered less room than sizing had found, and the first host took it all.
-Nothing takes room back from one lapsed claim to share it with a later one.
+The script of [Q203](Q203-the-first-lapse-takes-all-room.md) passed in only two runs of three.
 
 ## Test
 
