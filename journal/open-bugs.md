@@ -42,7 +42,6 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## The evidence of absence
 
-- [N502](bugs/N502-two-pauses-break-a-run.md): Two brief pauses on two hosts make a run `broken`
 - [Q940](bugs/Q940-overload-passes-for-a-cut.md): Overloaded hosts are excused as `cut_off`, though nothing was cut
 - [KB11](bugs/KB11-crash-between-records-and-a-restore.md): A crash between two records of the towers is `gone` after a restore
 - [KB13](bugs/KB13-slow-starts-pass-for-down.md): Some slow starts pass for `down`

@@ -18,6 +18,7 @@ A turn that lacked slots says nothing, and nor do seats that came after the bloc
 | What a home gives up | All its seats | What it lacked, and a margin | The turn in which a fault begins understates it, and a second wrong guess is a third segment out. |
 | What a stand-in gives up | Eight guests for each that it failed | All its guests | One that is 2% too full would overfill the others, and they it. |
 | What becomes of a lapsed claim | It is played until another has it | It is dropped at once | After a stall of all hosts nobody has room, and all guests would be out. Dealing them anew doubles the work of the open segments. |
+| When a home skips what stand-ins hold | Only after it was late | After any failed turn ([N502](../bugs/N502-two-pauses-break-a-run.md)) | A stand-in's pause then made misses of an idle home's phones. |
 | Who may take it | Room only, after the seats of lost hosts | Reserves too | Two hosts that both failed would swap their phones. |
 | The way back | Trials of 1/16, 1/4 and all, beside the stand-ins | A timer | A late try at home cannot be mended, so a wrong guess must be small. |
 | When a turn is judged | At its deadline, or 0.5 s after its end if that is sooner | Always at the deadline | Under a deadline of 9 s, the stand-ins would have sealed eight more segments. |

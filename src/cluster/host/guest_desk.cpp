@@ -33,7 +33,7 @@ void GuestDesk::set_able(bool is_able, Instant now) {
 void GuestDesk::note_turn(const PlayedTurn& turn, Instant now) {
   const HostBeat before = stand_in_.beat(now);
   stand_in_.note_turn(turn, now);
-  if (stand_in_.beat(now) != before) publish(now);
+  if (stand_in_.beat(now) != before || stand_in_.own_places() != own_places_) publish(now);
 }
 
 void GuestDesk::hear(const StandInMessage& message, Instant now) {

@@ -9,6 +9,7 @@
 // out.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -42,7 +43,7 @@ class StandIn {
   HostBeat beat(Instant now) const;
 
   // It plays so many of its own places, from the first. Stand-ins have the rest.
-  std::uint32_t own_places() const { return plays_; }
+  std::uint32_t own_places() const { return std::max(plays_, std::min(affords_, record_.tries())); }
   const GuestSeats& guests() const { return guests_; }
 
  private:
@@ -67,7 +68,7 @@ class StandIn {
   bool is_able_ = false;
   TrackRecord record_{seats_, rules_};
   std::uint32_t affords_ = seats_;  // Of its own places, by its speed.
-  std::uint32_t plays_ = seats_;
+  std::uint32_t plays_ = seats_;    // At least: the collectors count on that.
   GuestSeats guests_;
 };
 

@@ -26,6 +26,7 @@ TrackRecord::TrackRecord(std::uint32_t seats, const StandInRules& rules)
 
 void TrackRecord::note(const PlayedTurn& turn, Instant now) {
   note_own(turn, now);
+  tries_ = turn.was_late() ? 0 : std::max(tries_, places_);
   note_guests(turn, now);
 }
 

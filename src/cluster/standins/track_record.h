@@ -18,7 +18,7 @@ namespace layercast::inline standins {
 
 // What a host made of one segment's turn. By default it tells nothing.
 struct PlayedTurn {
-  // The host, or one of its own receivers, stood still or was dead. None of its seats then counts.
+  // The host, or one of its own receivers, stood still or was dead. Absent phones are not late.
   bool was_away = false;
   // Of its own places, from the first: those that it was to play ever since the block opened, and
   // those up to the first that was not finished in time.
@@ -28,7 +28,8 @@ struct PlayedTurn {
   std::uint32_t guests = 0;
   std::uint32_t guests_in_time = 0;
 
-  bool failed_its_own() const { return was_away || places_in_time < places; }
+  bool was_late() const { return places_in_time < places; }
+  bool failed_its_own() const { return was_away || was_late(); }
   bool operator==(const PlayedTurn&) const = default;
 };
 
@@ -39,6 +40,9 @@ class TrackRecord {
 
   void note(const PlayedTurn& turn, Instant now);
 
+  // It plays so many of its own even if stand-ins have them. Only lateness lowers that: no stand-in
+  // can mend a late try, but any can mend an absence.
+  std::uint32_t tries() const { return tries_; }
   // Of its own, from the first: those that it may claim, and those of them that are not on trial.
   std::uint32_t places() const { return places_; }
   std::uint32_t proven_places() const { return proven_places_; }
@@ -65,6 +69,7 @@ class TrackRecord {
 
   const StandInRules rules_;
   const std::uint32_t seats_;
+  std::uint32_t tries_ = seats_;
   std::uint32_t places_ = seats_;
   std::uint32_t proven_places_ = seats_;
   std::uint32_t guests_ = kAny;

@@ -93,6 +93,19 @@ TEST_F(GuestDeskTest, ASlowHostPlaysAllItsPlacesUntilOthersHaveTheRest) {
   EXPECT_EQ(own_places, 100);
 }
 
+TEST_F(GuestDeskTest, AHostThatWasAwayPlaysBesideItsStandInsUnlessItIsLate) {
+  open(0, {160, 100});
+  desk->note_turn({.was_away = true}, now);
+  EXPECT_EQ(last_beat().carries, 0);
+  desk->hear(order(0, {}), now);
+  EXPECT_EQ(last_beat().plays, 0) << "it would get that order again";
+  EXPECT_FALSE(own_places);
+  desk->note_turn({.was_away = true, .places = 100, .places_in_time = 99}, now += 1s);
+  EXPECT_EQ(own_places, 0);
+  desk->note_turn({.was_away = true}, now += 1s);
+  EXPECT_EQ(own_places, 0);
+}
+
 TEST_F(GuestDeskTest, OnlyAChangeOfAbilityIsToldAtOnce) {
   open(0, {160, 100});
   desk->set_able(true, now);

@@ -280,8 +280,9 @@ void SimulatedMatch::end_turn(std::uint32_t host, const PlayedTurn& turn) {
     if (!one.process) return;
     const Instant now(one.clock + agenda_.now());
     const HostBeat before = one.process->beat(now);
+    const std::uint32_t places = one.process->own_places();
     one.process->note_turn(turn, now);
-    if (one.process->beat(now) != before) beat(host);
+    if (one.process->beat(now) != before || one.process->own_places() != places) beat(host);
   });
 }
 

@@ -246,20 +246,26 @@ Duration ReceiverPool::enter_guests(Batch& batch, const Turn& turn) const {
 }
 
 PlayedTurn ReceiverPool::review(const Turn& turn) const {
+  using Fate = ReceiverProcess::Fate;
   const auto was_there = [&](const ReceiverProcess& one) {
-    return one.fate_in(turn) == ReceiverProcess::Fate::kPresent;
+    return one.fate_in(turn) == Fate::kPresent;
   };
-  if (!std::ranges::all_of(own(), was_there)) return {.was_away = true};
   const auto is_in_time = [&](std::span<const ReceiverProcess> some, std::uint32_t position) {
     const std::optional<PhoneResult> result =
         some[position % some.size()].table().result(turn.segment, position / some.size());
     return result && !result->is_garbled && result->outcome.cause != Cause::kMissed;
   };
   const GuestBook::Charge charge = book_->charge_in(turn.segment);
-  PlayedTurn played{.places = charge.own_places, .guests = charge.guests};
+  PlayedTurn played{.was_away = !std::ranges::all_of(own(), was_there),
+                    .places = charge.own_places,
+                    .guests = charge.guests};
+  const auto is_late = [&](std::uint32_t seat) {
+    const Fate fate = played.was_away ? own()[seat % own_count_].fate_in(turn) : Fate::kPresent;
+    return fate == Fate::kPresent ? !is_in_time(own(), seat) : fate == Fate::kCrashed;
+  };
   const std::uint32_t seats = settings_.assignment().seats(host_);
   const HandoverOrder order(seats);
-  while (played.places_in_time < seats && is_in_time(own(), order.seat_at(played.places_in_time))) {
+  while (played.places_in_time < seats && !is_late(order.seat_at(played.places_in_time))) {
     ++played.places_in_time;
   }
   if (std::ranges::all_of(for_guests(), was_there)) {

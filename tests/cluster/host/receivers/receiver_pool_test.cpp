@@ -458,6 +458,17 @@ class StandInPoolTest : public ReceiverPoolTest {
   GuestSeats guests = seats_in({{1, {2, 9}}, {2, {0, 3}}, {2, {6, 10}}});
 };
 
+TEST_F(StandInPoolTest, WhileAReceiverIsAwayOnlyTheOthersPhonesCanBeLate) {
+  start_with_guests();
+  stop_receiver_1();
+  turn = {0, BootClock::now(), Instant::max()};
+  ASSERT_TRUE(tend_until([&] { return pool->review(turn).was_away; }));
+  EXPECT_TRUE(pool->review(turn).was_late());
+  air(0);
+  EXPECT_TRUE(tend_until([&] { return !pool->review(turn).was_late(); }));
+  EXPECT_TRUE(pool->review(turn).was_away);
+}
+
 TEST_F(StandInPoolTest, GuestsFareAsInASimulationAlsoIfTheyJoinAnOpenSegment) {
   start_with_guests();
   EXPECT_EQ(receivers().size(), 11);
