@@ -29,7 +29,6 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Operating a cluster
 
-- [N503](bugs/N503-a-lock-on-dev-null.md): Another program's lock on `/dev/null` keeps receivers from playing
 - [N204](bugs/N204-an-added-host-has-no-machine.md): Under `--stand-ins auto`, an added host stands in for a host on its own core
 - [N207](bugs/N207-status-misses-a-towers-full-disk.md): `status` says that a run could start while the only tower cannot write
 - [N208](bugs/N208-previews-are-all-in-memory.md): `report` holds every stored preview in memory

@@ -19,8 +19,7 @@ That is pure ALOHA, which collapses above 18% of load. Each try came to take ove
 A repeat books its core, for all hosts of the machine, and rests for a random part of a margin if the core is taken or the try fails. A receiver whose phones have overrun,
 and take over an eighth of the margin each, books it for first tries too. A calm run books nothing.
 
-Bookings are the lanes' locks of moments, so a receiver that is stopped holds nobody up for long. They lie on `/dev/null`, since hosts share no other file that all may write.
-Containers that each have their own do not see each other's bookings.
+Bookings are the lanes' locks of moments, so a receiver that is stopped holds nobody up for long. They lay on `/dev/null` until [N503](N503-a-lock-on-dev-null.md).
 
 ## Test
 

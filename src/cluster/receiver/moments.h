@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 #include "core/base/files.h"
 #include "os/clock.h"
@@ -17,13 +18,17 @@ void cancel_moments(const Descriptor& file, std::uint32_t track);
 // A track for each core of the machine, whichever host's receiver books it.
 class CoreBookings {
  public:
+  // By default the tracks lie in the program's own file. Hosts share no directory, and may run as
+  // different users, but all can read that.
+  explicit CoreBookings(Descriptor file = Descriptor()) : file_(std::move(file)) {}
+
   // The core that the caller is on.
   bool book(Instant from, Instant to);
-  void cancel() const { cancel_moments(file_, core_); }
+  void cancel() const { cancel_moments(file_, track_); }
 
  private:
   Descriptor file_;  // Most receivers never need it.
-  std::uint32_t core_ = 0;
+  std::uint32_t track_ = 0;
 };
 
 }  // namespace layercast::inline receiver

@@ -1,11 +1,13 @@
 #include "cluster/receiver/moments.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sched.h>
 #include <unistd.h>
 
 #include <future>
 
+#include "cluster/receiver/shared_memory.h"
 #include "os/process.h"
 
 namespace layercast {
@@ -33,6 +35,21 @@ TEST(CoreBookings, KeepAnotherProcessOffTheCoreUntilTheyEnd) {
   bookings.cancel();
   EXPECT_TRUE(is_free_at(start));
   keep_to(cpus);
+}
+
+TEST(CoreBookings, TakeNoLockOnTheWholeFileForABooking) {
+  for (const int type : {F_RDLCK, F_WRLCK}) {
+    const Descriptor file = make_shared_memory("bookings", 1);
+    struct flock all {};
+    all.l_type = static_cast<std::int16_t>(type);
+    ASSERT_EQ(fcntl(file.get(), F_SETLK, &all), 0);
+    const auto as_another = [&file] {
+      EXPECT_EQ(unshare(CLONE_FILES), 0);
+      const Instant now = BootClock::now();
+      return CoreBookings(Descriptor(fcntl(file.get(), F_DUPFD_CLOEXEC, 0))).book(now, now + 1ms);
+    };
+    EXPECT_TRUE(std::async(std::launch::async, as_another).get());
+  }
 }
 
 }  // namespace
