@@ -5,7 +5,6 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Stand-ins that lack room
 
-- [N501](bugs/N501-hiccups-withdraw-all-room.md): After a few hiccups, idle hosts refuse a slow host's phones for up to 48 s
 - [Z2301](bugs/Z2301-a-full-stand-in-leaves-a-few-guests-out.md): After the whole loss that `run` left room for, a full stand-in can leave a few of its guests unplayed for ten segments
 - [Q203](bugs/Q203-the-first-lapse-takes-all-room.md): When two hosts slow down together, the first can take all room, and the second keeps missing
 

@@ -43,4 +43,4 @@ The most segments in a row for which a phone was out, in one run of each tester'
 - The segment in which a slowdown begins is still missed, and that can break a short run.
 - The probe keeps all its discounts. Only a forecast can move phones *before* one misses, and no run has yet shown which of them are now idle.
 - If room is short for the lapsed claims of several hosts, the lowest-numbered gets it first.
-- A host that has just failed offers only a reserve. If the other host of a pair slows down just then, its phones wait for that host's trials.
+- A host that has yet to win back its own seats offers only a reserve. If the other host of a pair slows down just then, its phones wait for that host's trials.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <queue>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "core/base/bytes.h"
@@ -204,15 +205,16 @@ void Decider::release(std::uint32_t number, bool is_short) {
 }
 
 // From each home's last place down, so that a slow one can skip what is dealt. A host's speed may
-// be read too high by some share of it, so it is the shares that are kept even.
+// be read too high by some share of it, so it is the shares that are kept even. Hosts that have
+// lately failed come last, or two of them could pass the same guests to and fro.
 void Decider::deal(RangeSet Home::*part, bool with_reserves) {
-  using Offered =
-      std::pair<double, std::uint32_t>;  // The share of its time that is free, and whose.
+  // Whether it is reliable, the share of its time that is free, and its number.
+  using Offered = std::tuple<bool, double, std::uint32_t>;
   std::priority_queue<Offered> idlest;
   const auto offer = [&](std::uint32_t number) {
     const HostView& host = hosts_[number];
     if (const std::uint64_t room = host.free_room(with_reserves); room > 0)
-      idlest.emplace(1.0 * room / (room + host.load()), number);
+      idlest.emplace(host.is_reliable(), 1.0 * room / (room + host.load()), number);
   };
   for (const std::uint32_t host : stand_ins()) offer(host);
 
@@ -223,7 +225,7 @@ void Decider::deal(RangeSet Home::*part, bool with_reserves) {
     const std::uint64_t piece = divide_up(deal_.seats[number], rules_.pieces);
     std::vector<std::uint32_t> neighbours;
     while (!hole.empty() && !idlest.empty()) {
-      const std::uint32_t host = idlest.top().second;
+      const std::uint32_t host = std::get<std::uint32_t>(idlest.top());
       idlest.pop();
       if (!deal_.may_stand_in(host, number)) {
         neighbours.push_back(host);

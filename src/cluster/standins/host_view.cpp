@@ -13,6 +13,7 @@ void HostView::hear(HostBeat beat, Instant now, const StandInRules& rules) {
   }
   if (!is_same || !beat_.is_able || now - *heard_at_ > rules.fresh) fresh_since_ = now;
   heard_at_ = now;
+  if (beat.lapsed_places > 0 || !beat.lapsed_guests.empty()) lapsed_at_ = now;
 
   // Otherwise the host has obeyed the order, or never will.
   const bool may_yet_obey = ordered_at_ && is_same && beat.version == beat_.version &&
@@ -36,6 +37,7 @@ void HostView::look(Instant now, const StandInRules& rules) {
   counts_ = quiet < rules.silence;
   is_fresh_ = quiet < rules.fresh;
   is_established_ = is_fresh_ && heard_at_.value_or(now) - fresh_since_ >= rules.fresh;
+  is_reliable_ = !lapsed_at_ || now - *lapsed_at_ >= rules.probation;
 }
 
 std::uint64_t HostView::free_room(bool with_reserve) const {

@@ -14,7 +14,7 @@ class HostView {
   void hear(HostBeat beat, Instant now, const StandInRules& rules);
   // Its link has closed, and taken any order with it.
   void lose();
-  // Brings the next three up to date.
+  // Brings the next four up to date.
   void look(Instant now, const StandInRules& rules);
 
   // It is able, and not silent. Otherwise it carries nothing.
@@ -24,6 +24,8 @@ class HostView {
   // died since, and it has brought the other collectors' vouches. A collector that has just
   // started, woken or regained its links thus moves nothing by its own gaps.
   bool is_established() const { return is_established_; }
+  // No claim of its has lapsed within the probation.
+  bool is_reliable() const { return is_reliable_; }
 
   bool was_ever_heard() const { return heard_at_.has_value(); }
   // Less the guests that it has been told to release.
@@ -47,10 +49,12 @@ class HostView {
  private:
   HostBeat beat_;
   std::optional<Instant> heard_at_;
+  std::optional<Instant> lapsed_at_;
   Instant fresh_since_;
   bool counts_ = false;
   bool is_fresh_ = false;
   bool is_established_ = false;
+  bool is_reliable_ = false;
 
   GuestSeats asked_;
   bool has_draft_ = false;

@@ -28,6 +28,7 @@ void TrackRecord::note(const PlayedTurn& turn, Instant now) {
   note_own(turn, now);
   tries_ = turn.was_late() ? 0 : std::max(tries_, places_);
   note_guests(turn, now);
+  has_just_failed_ = turn.failed_its_own();
 }
 
 // It gives up all, since no stand-in can mend a late try at home. Nor does the turn in which a
@@ -48,16 +49,13 @@ void TrackRecord::note_own(const PlayedTurn& turn, Instant now) {
 // A host that is a little too full keeps most guests, or they would overfill the next in turn.
 void TrackRecord::note_guests(const PlayedTurn& turn, Instant now) {
   const std::uint64_t lacking = turn.guests - turn.guests_in_time;
-  if (turn.failed_its_own()) {
-    guests_ = 0;
-  } else if (lacking > 0) {
+  if (lacking > 0) {
     const auto shed = std::min<std::uint64_t>(rules_.shed_for_a_guest * lacking, turn.guests);
     guests_ = std::min<std::uint32_t>(guests_, turn.guests - shed);
-  } else {
+    for_guests_.begin(now, rules_);
+  } else if (!turn.failed_its_own()) {
     guests_ = for_guests_.ends(now) ? kAny : std::max(guests_, turn.guests);
-    return;
   }
-  for_guests_.begin(now, rules_);
 }
 
 }  // namespace layercast::inline standins

@@ -2,7 +2,7 @@
 // learns only whether seats were finished in time, never which layers they got.
 //
 //   own places:   all --a turn fails--> none --a wait--> 1/16 --> 1/4 --> all
-//   guests:       any --a turn fails--> fewer --a wait--> any
+//   guests:       any --it fails some--> fewer --a wait--> any, once its own places are proven
 //
 // Each step is a trial, which one turn must bear out. If a turn fails again after the wait, the
 // next wait is twice as long. See journal/decisions/claims-lapse.md.
@@ -46,7 +46,7 @@ class TrackRecord {
   // Of its own, from the first: those that it may claim, and those of them that are not on trial.
   std::uint32_t places() const { return places_; }
   std::uint32_t proven_places() const { return proven_places_; }
-  std::uint32_t guests() const { return proven_places_ < seats_ ? 0 : guests_; }
+  std::uint32_t guests() const { return has_just_failed_ || proven_places_ < seats_ ? 0 : guests_; }
 
  private:
   static constexpr std::uint32_t kAny = std::numeric_limits<std::uint32_t>::max();
@@ -73,6 +73,7 @@ class TrackRecord {
   std::uint32_t places_ = seats_;
   std::uint32_t proven_places_ = seats_;
   std::uint32_t guests_ = kAny;
+  bool has_just_failed_ = false;  // A host with no seats has no other sign of it.
   Wait for_places_;
   Wait for_guests_;
 };

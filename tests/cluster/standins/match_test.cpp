@@ -78,6 +78,20 @@ TEST(StandIns, LoseNoGuestsToACollectorThatWakes) {
   EXPECT_EQ(figures.moves, figures.homeless);
 }
 
+TEST(StandIns, HelpAHostThatKeepsStoppingAfterAllHadHiccups) {
+  SimulatedMatch match({.hosts = 3, .load = 0.1, .length = 42s, .strays = 0});
+  for (const Duration time : {2s, 5s, 9s, 15s, 24s}) {
+    for (std::uint32_t host = 0; host < 3; ++host) {
+      match.after(time, [&match, host] { match.stutter(host, 1s, 1s); });
+    }
+  }
+  match.after(27s, [&] { match.stutter(0, 400ms, 10s); });
+  const MatchFigures figures = match.run();
+  expect_settled(figures);
+  EXPECT_GT(figures.moves, 0);
+  EXPECT_LE(figures.outages.longest, 2);
+}
+
 TEST(StandIns, AreNoHelpWithoutCollectors) {
   SimulatedMatch match({.strays = 0});
   match.after(3s, [&] {

@@ -140,6 +140,19 @@ TEST(TrackRecord, GivesSeatsBackInTrialsWithAWaitThatGrows) {
             (std::vector<std::uint32_t>{0, 10, 40, 0, 0, 10, 40, 0, 0, 0, 10, 40}));
 }
 
+TEST(TrackRecord, TakesGuestsAfterOneGoodTurnUnlessItHasFailedGuests) {
+  for (const std::uint32_t seats : {0U, 160U}) {
+    TrackRecord record(seats, {});
+    Instant now;
+    for (int hiccup = 0; hiccup < 10; ++hiccup) {
+      record.note({.was_away = true}, now += 1s);
+      EXPECT_EQ(record.guests(), 0);
+      record.note({.places = seats, .places_in_time = seats}, now += 1s);
+      EXPECT_GT(record.guests(), 1'000'000);
+    }
+  }
+}
+
 // How many of the 100 seats of host 0 are given to host 1.
 std::uint64_t guests_for(HostBeat of_host_0, std::uint32_t room, std::uint32_t reserve) {
   const Homes homes{.seats = {100, 100}};
@@ -211,6 +224,26 @@ TEST(StandInCollector, LeavesAllItsStandInsAboutEquallyFull) {
   }
   EXPECT_EQ(guests[1], 50);
   EXPECT_EQ(guests[2], 350);
+}
+
+// Host 1 has far more room than host 2, but its first beat shows a lapse.
+TEST(StandInCollector, GivesAHostThatLatelyFailedOnlyWhatOthersCannotTake) {
+  const Homes homes{.seats = {100, 100, 100}};
+  Decider decider(homes, 0, Instant());
+  std::array<std::uint64_t, 3> guests{};
+  for (Instant now; now < Instant(1s); now += 100ms) {
+    HostBeat beat{.host_time = now, .is_able = true, .carries = 100, .plays = 100, .room = 60};
+    decider.hear(2, beat, now);
+    beat.room = 1000;
+    beat.lapsed_places = now == Instant() ? 1 : 0;
+    decider.hear(1, beat, now);
+    for (const MessageToHost& sent : decider.review(now)) {
+      if (const auto* order = std::get_if<GuestOrder>(&sent.message))
+        guests.at(sent.host) = order->guests.count();
+    }
+  }
+  EXPECT_EQ(guests[1], 40);
+  EXPECT_EQ(guests[2], 60);
 }
 
 // The second collector hears host 1, and the first vouches for host 0.
