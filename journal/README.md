@@ -173,6 +173,7 @@ They follow a packet from its plan to the verdict.
 
 | Page | About |
 |---|---|
+| [Margins in CI](measurements/margins-in-ci.md) | How near the tests in real time come to their limits |
 | [The cost of the fixes](measurements/cost-of-the-fixes.md) | A phone's time against e09af1e2 |
 | [Where the time goes](measurements/where-time-goes.md) | Five million phones on 240 cores, beside the hardware's limit |
 | [Baseline](measurements/baseline.md) | The version that later ones are measured against |
