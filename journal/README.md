@@ -201,7 +201,7 @@ They follow a packet from its plan to the verdict.
 
 | Page | About |
 |---|---|
-| [Outside tests of 673c98f4](checks/testers-of-673c98f4.md) | Six testers' finds and leads, before and after the first fixes |
+| [Outside tests of 673c98f4](checks/testers-of-673c98f4.md) | Seven testers' finds and leads, before and after the first fixes |
 | [Loosened tests](checks/loosened-tests.md) | Which changed tests of 0.8.0 got weaker, and which are restored |
 | [Checked tests](checks/checked-tests.md) | Whether changes to tests lost strength, and what was restored |
 | [The check of 0.4](checks/cluster-check-0.4.md) | The fault schedules and a whole match, checked from outside on one machine |

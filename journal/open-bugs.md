@@ -10,6 +10,11 @@ each first. Where a fix left something over, the end of its file says what.
 
 ## Plans that may be too small
 
+- [N801](bugs/N801-a-tables-times-hide-beacons.md): A table's times of arrival do not show the delay of Wi-Fi's beacons
+- [N802](bugs/N802-negative-delays-read-as-none.md): Negative delays in a table all read as none
+- [N804](bugs/N804-a-wire-masks-a-weak-radio.md): A capture of all interfaces reads as perfect if a wire has every packet and the radio under a tenth
+- [N805](bugs/N805-delays-under-other-headings.md): Delays under 500 ms are left unread under headings such as `delay` or `lag_ms`
+- [N806](bugs/N806-freeze-does-not-freeze-held-ms.md): `--freeze` plans anew for a changed `held_ms`, so the run can be falsely `kept`
 - [KB15](bugs/KB15-thresholds-are-estimates.md): The MCS thresholds and EESM's beta are estimates, and can make a plan too small
 - [KB19](bugs/KB19-a-target-with-no-repair-is-not-listed.md): With `shed_peaks`, a target with no repair packets can reach nobody, and not be listed as shed
 

@@ -1,6 +1,6 @@
 # Outside tests of 673c98f4, and of the first fixes after it
 
-Six models tested the real programs as users would. None had written the code or read this journal. Each find repeated, and passed with its trigger left out. Each has its file in [`bugs/`](../bugs).
+Seven models tested the real programs as users would. None had written the code or read this journal. Each find repeated, and passed with its trigger left out. Each has its file in [`bugs/`](../bugs).
 The machine was busy throughout, and each tester had two to five cores.
 
 ## 673c98f4
@@ -32,8 +32,9 @@ Each tester had under 20 minutes on the programs.
 | The verdict, previews and versions | N401 to N403 | N402 | KB6 on real nodes in six forms, write-offs, wiped collectors, upgrades from two releases, and 230 MB of settings |
 | Claims that lapse | N501 to N503 | N502, N503 | Hosts that stutter, with segments of 200 ms to 3 s. Neighbours at 97% of the accepted crowd. Four calm matches moved nothing. |
 | Live video | N601 to N612 | N602, N604, N605, N609 | x265, Xvid, MPEG-1 and 2, a wrap of timestamps, eight more codecs of sound, and multicast over both families |
+| Plans and traces, at 2a1556ce | N801 to N806 | N803, N806 | 105 certificates against a reference, with 1,500 to 7,500 blocks each |
 
-**Nobody has tried to break** the fixes of the planner (2ae7f6d5, b24232f8), of traces and pages (62d5c37a, 1f7e6811), of sizing (b9fcdab3, 21fed800), or any later one.
+**Nobody has tried to break** the fixes of the pages (1f7e6811), of sizing (b9fcdab3, 21fed800), or any of these testers' own finds but N101 to N103.
 
 ## Leads
 

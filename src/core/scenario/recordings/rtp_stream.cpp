@@ -110,7 +110,9 @@ Recording recording_of(std::vector<RtpPacket> packets) {
     const bool is_splice =
         std::abs(pause_ms) > kLongestDelayMs &&
         (pause_ms < 0 || ms_between(last, packet) - sent * rough_ms < pause_ms / 2);
-    numbers.push_back(numbers.back() + sent);
+    // A fade may have lasted all through a pause that has room for losses on both its sides.
+    const bool is_in_a_fade = sent > 2 && !is_splice;
+    numbers.push_back(numbers.back() + (is_in_a_fade ? std::max(sent, std::round(stamped)) : sent));
     due.push_back(due.back() + (is_splice ? sent : stamped));
   }
 

@@ -83,6 +83,19 @@ class Walk {
     return files;
   }
 
+  // N803. The turns of a pause count as lost where two packets or more are lost around it.
+  void lose_the_pauses_in_fades() {
+    std::vector<Packet> all{packets.front()};
+    for (std::size_t sent = 1, heard = 0; sent < packets.size(); ++sent) {
+      if (packets[sent].is_lost) continue;
+      const std::size_t lost = sent - heard - 1;
+      all.insert(all.end(), lost < 2 ? lost : packets[sent].turn - packets[heard].turn - 1,
+                 Packet{.is_lost = true});
+      all.push_back(packets[heard = sent]);
+    }
+    packets = std::move(all);
+  }
+
   std::uint64_t interval_us = 0;
   std::vector<Packet> packets;
 
@@ -108,6 +121,7 @@ TEST(ATrueChannel, ComesBackFromRecordsAndCapturesWithMishaps) {
         spots_in(form == kRecord ? std::vector{walk.record()} : walk.captures(false), true);
     const double interval_ms = static_cast<double>(walk.interval_us) / 1000;
     EXPECT_NEAR(read.interval_ms, interval_ms, interval_ms / 1000);
+    if (form == kCaptureOfRtp) walk.lose_the_pauses_in_fades();
     const std::vector<std::uint8_t>& fates = read.spots.at(0).fates;
     ASSERT_EQ(fates.size(), walk.packets.size());
     for (std::size_t sent = 0; sent < fates.size(); ++sent) {
