@@ -8,6 +8,7 @@ The run was `broken`, with `far` at 97.64%, and no rule was violated. The rival'
 673c98f4 had given `far` bursts of 60 ms, so that the rival, which ignores bursts, would propose other plans. Those plans then broke the promise, and the schedule still demanded `kept`.
 
 The bursts now last 25 ms. The proposals still differ, which the schedule demands. The two towers' plans miss 1 and 3 of 1,920 outcomes, so any mix of them keeps the promise.
-The faults, the seed and every demand are the same. Demanding no verdict, as two other schedules with rivals do, would have been weaker.
+The faults, the seed and every demand are the same. A model that checked this agreed that the old test was wrong, and objected that nothing tried the long bursts any more.
+So `modes_with_long_bursts` keeps them, under every rule of the judge but with no fixed verdict.
 
 Other schedules with a rival were not checked for the same race.

@@ -1133,6 +1133,10 @@ SCHEDULES |= {
     f"{name}_over_tcp": replace(SCHEDULES[name], conditions=WITHOUT_UDP)
     for name in ("hosts", "hosts_cut_one_way", "towers", "first_tier", "brief_cuts_and_pauses")
 }
+# The rival's plans break the promise under these, if enough of them win.
+SCHEDULES["modes_with_long_bursts"] = replace(
+    SCHEDULES["modes"], options=["--set=group.far.burst_ms=60"], verdict=None
+)
 SCHEDULES["kestrel_arena_with_rivals"] = replace(
     SCHEDULES["kestrel_arena"], equal_towers=False, verdict=None
 )
